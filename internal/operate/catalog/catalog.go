@@ -46,6 +46,8 @@ type Row struct {
 	HasName, HasPopularity bool
 	From, Until            *media.Date
 
+	// Listed says that a listing made up the id. An import sets it, by Namings.
+	Listed bool
 	// A folder's listing gives these for a file that links lead to.
 	OtherPaths string // see Namings
 	SameFile   string // equal in the rows of one file's hard links
@@ -56,6 +58,8 @@ type Catalogue struct {
 	Rows  []Row
 	Bad   []Problem // of the rows that can't be read, in order of line
 	Notes []string  // on what was passed over
+	// IgnoredColumns is a note too, or empty. It is given before any source is read.
+	IgnoredColumns string
 }
 
 // Problem is what is wrong with one row, or with one file of a folder.

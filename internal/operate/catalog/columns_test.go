@@ -68,7 +68,7 @@ func TestDates(t *testing.T) {
 		assert.ErrorContains(t, err, want, cell)
 	}
 	_, err = catalog.Parse(strings.NewReader("id,duration,available_to\na,10,2031-03-01\n"))
-	assert.ErrorContains(t, err, `if it means "available_until"`)
+	assert.ErrorContains(t, err, `"available_until"`)
 }
 
 func TestAFileOfSeparatorsCostsLittle(t *testing.T) {
@@ -119,7 +119,7 @@ func TestAStrayQuotationMarkSpoilsOnlyItsOwnRow(t *testing.T) {
 }
 
 func TestUnknownColumnsAreNamed(t *testing.T) {
-	c, err := catalog.Read(strings.NewReader("id,title,duration,release_date,,Genre\na,A,10,2031-01-01,,\n"))
+	c, err := catalog.Read(strings.NewReader("id,title,duration,release_date,,Genre\na,A,10,2001-01-01,,\n"))
 	require.NoError(t, err)
 	require.Len(t, c.Notes, 1)
 	assert.Contains(t, c.Notes[0], `ignored: "release_date", "genre".`)
@@ -147,5 +147,42 @@ func TestADateWithItsYearLastIsReadOnlyWhereItsOrderIsProved(t *testing.T) {
 			got = append(got, row.From.Time().Format("2006-01-02 15:04"))
 		}
 		assert.Equal(t, want, strings.Join(got, "|"), cells)
+	}
+}
+
+func TestAColumnThatLooksLikeARestrictionRefusesTheCatalogue(t *testing.T) {
+	read := func(column string) error {
+		heading, cell, _ := strings.Cut(column, "=")
+		_, err := catalog.Read(strings.NewReader("id,source,available_until," + heading + "\na,a.mp4,,\nb,b.mp4,," + cell + "\n"))
+		return err
+	}
+	for _, column := range []string{
+		"Available From (UTC)=", "availableFromDate=", "available_to=", "embargo_date=", "Expires=", "withdrawn=yes", "DRM=widevine", "is_hidden=1",
+		"licence_start=1/3/99", "valid_to=2001-01-01", "endDate=36892", "publish_at=4076006400", "Rights End=Mar 2001",
+		"status=Draft", "published=FALSE", "visibility=private",
+		"release_date=2999-03-01", "Sperrfrist=01.03.2999", "公開日=2999/3/1 20:00 JST",
+	} {
+		assert.ErrorContains(t, read(column), "looks like a restriction", column)
+	}
+	for _, column := range []string{
+		"release_date=2001-03-01", "updated_at=" + time.Now().Format(time.DateTime), "year=2999", "status=published", "license=CC BY 4.0",
+		"available_languages=en fr", "subtitled=no", "notes=see 2999 files", "sku=2999-17", "vendor=1234",
+	} {
+		assert.NoError(t, read(column), column)
+	}
+}
+
+func TestATimecodeIsNotReadAsTwoCues(t *testing.T) {
+	parse := func(cell string) ([]catalog.Row, error) {
+		return catalog.Parse(strings.NewReader("id,source,cues\na,a.mp4," + cell + "\n"))
+	}
+	for _, cell := range []string{"00:00:40;15", "10 0:00:40;15 0:01:00", "00;00;40;15", "00:00:40;15;00:01:00;02"} {
+		_, err := parse(cell)
+		assert.ErrorContains(t, err, "timecode", cell)
+	}
+	for _, cell := range []string{"15;40", "0:00:15;0:00:40", "0:00:15; 40"} {
+		rows, err := parse(cell)
+		require.NoError(t, err, cell)
+		assert.Equal(t, []time.Duration{15 * time.Second, 40 * time.Second}, rows[0].Cues.List(), cell)
 	}
 }

@@ -33,11 +33,6 @@ var (
 		"id", "name", "duration", "popularity", "source", "available_from", "available_until",
 		"layout", "profile", "start", "end", "loudness", "cues", "other_paths", "same_file",
 	}
-	// lookalikes are names that must not be passed over, since the title would then play when it may not.
-	lookalikes = [columnCount][]string{
-		columnFrom:  {"available_since", "available_start", "availability_start", "available_at", "embargo", "embargo_until"},
-		columnUntil: {"available_to", "available_till", "available_through", "available_end", "availability_end"},
-	}
 	underscores = strings.NewReplacer(" ", "_", "-", "_")
 	separators  = []rune{',', ';', '\t', '|'}
 )
@@ -144,29 +139,34 @@ func (h *header) check() error {
 			case spelled == name && i != h.place[c]:
 				return fmt.Errorf("the header has two %q columns", name)
 			case h.has(column(c)):
-			case oneSlipApart(spelled, name) || slices.Contains(lookalikes[c], spelled):
+			case oneSlipApart(spelled, name):
 				return fmt.Errorf("the header has a column %s: if it means %q, spell it so, and otherwise rename it", quote(cell), name)
 			}
+		}
+	}
+	for _, ignored := range h.ignoredColumns() {
+		if err := ignored.checkHeading(); err != nil {
+			return err
 		}
 	}
 	return nil
 }
 
 // passedOver names the columns that are not read, since one of them may have been meant to matter.
-func (h *header) passedOver() []string {
-	const named = 50
+func (h *header) passedOver() string {
+	const named = 1000
 	var names []string
-	for i, cell := range h.cells {
-		if cell != "" && !slices.Contains(h.place[:], i) {
-			names = append(names, quote(cell))
+	for _, ignored := range h.ignoredColumns() {
+		if ignored.heading != "" {
+			names = append(names, quote(ignored.heading))
 		}
 	}
 	if len(names) > named {
 		names = append(names[:named], fmt.Sprintf("and %d more", len(names)-named))
 	} else if len(names) == 0 {
-		return nil
+		return ""
 	}
-	return []string{fmt.Sprintf("Columns that wick does not know are ignored: %s. Only available_from and available_until say when a title plays.", strings.Join(names, ", "))}
+	return fmt.Sprintf("Columns that wick does not know are ignored: %s. Only available_from and available_until say when a title plays.", strings.Join(names, ", "))
 }
 
 // oneSlipApart reports whether a letter that was dropped, added or swapped with the next turns a into b.

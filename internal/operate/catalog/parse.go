@@ -11,6 +11,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"time"
 	"unicode"
 	"unicode/utf8"
 
@@ -45,7 +46,10 @@ func Read(r io.Reader) (c Catalogue, err error) {
 	if err != nil {
 		return c, err
 	}
-	c.Rows, c.Notes = make([]Row, 0, p.rows), h.passedOver()
+	c.Rows, c.IgnoredColumns = make([]Row, 0, p.rows), h.passedOver()
+	if c.IgnoredColumns != "" {
+		c.Notes = []string{c.IgnoredColumns}
+	}
 	for rec := range h.records(body) {
 		if row, err := p.row(rec); err != nil {
 			c.Bad = append(c.Bad, Problem{Line: rec.line, ID: row.ID, Cause: err.Error()})
@@ -215,6 +219,7 @@ type parser struct {
 func newParser(h *header, body string) (*parser, error) {
 	p := &parser{header: h, firstSeen: map[media.TitleID]int{}}
 	var stray error
+	ignored, now := h.ignoredColumns(), time.Now()
 	for rec := range h.records(body) {
 		p.rows++
 		if p.rows > MaxTitles {
@@ -226,6 +231,11 @@ func newParser(h *header, body string) (*parser, error) {
 		p.sourced = p.sourced || h.cell(rec.cells, columnSource) != ""
 		if rec.err != nil || h.checkWidth(rec.cells) != nil {
 			continue
+		}
+		for _, column := range ignored {
+			if err := column.checkCell(rec.cells[column.at], now); err != nil {
+				return nil, lineError(rec.line, err)
+			}
 		}
 		p.decimal |= h.provenMarks(rec.cells)
 		p.order |= provenOrder(h.cell(rec.cells, columnFrom)) | provenOrder(h.cell(rec.cells, columnUntil))

@@ -3,6 +3,7 @@ package catalog
 import (
 	"errors"
 	"fmt"
+	"regexp"
 	"strconv"
 	"strings"
 	"time"
@@ -80,6 +81,9 @@ func parseCues(cell string) (*recipe.Times, error) {
 	if strings.EqualFold(cell, "none") {
 		return new(recipe.Times), nil
 	}
+	if timecode := dropFrame.FindStringSubmatch(cell); timecode != nil {
+		return nil, fmt.Errorf("cue %s looks like a timecode with frames: write a time such as 0:00:40.5, and put spaces between cues", quote(timecode[1]))
+	}
 	var times []time.Duration
 	for word := range strings.FieldsSeq(cueSeparators.Replace(cell)) {
 		if strings.Contains(word, ",") {
@@ -93,6 +97,9 @@ func parseCues(cell string) (*recipe.Times, error) {
 	}
 	return new(recipe.NewTimes(times)), nil
 }
+
+// dropFrame finds a timecode such as 00:00:40;15, whose semicolon parts no cues.
+var dropFrame = regexp.MustCompile(`(\d+:\d\d(?::\d\d)?;\d{1,3}|\b0\d;\d\d;\d\d;\d\d)(?:$|[^\d:.])`)
 
 var cueSeparators = strings.NewReplacer(", ", " ", ";", " ", "|", " ")
 

@@ -6,7 +6,6 @@ import (
 	"path"
 	"slices"
 	"strings"
-	"unicode"
 
 	"github.com/wick-cluster/wick/internal/encode/source"
 )
@@ -30,8 +29,7 @@ func (h *header) strayPath(cells []string) error {
 			continue
 		}
 		file, _, _ := strings.Cut(strings.ToLower(cell), "?")
-		named := slices.ContainsFunc(strings.FieldsFunc(h.cells[i], func(c rune) bool { return !unicode.IsLetter(c) }),
-			func(word string) bool { return slices.Contains(sourceWords, word) })
+		named := slices.ContainsFunc(wordsOf(h.cells[i]), func(word string) bool { return slices.Contains(sourceWords, word) })
 		namedPath := named && strings.ContainsAny(file, `/\`) && !slices.Contains(otherExtensions, path.Ext(file))
 		if source.IsVideo(file) || strings.HasPrefix(file, "s3://") || namedPath {
 			return fmt.Errorf(`the column %s holds paths, but no title has a "source": name that column "source", or remove it to make stand-in titles`, quote(h.cells[i]))
