@@ -88,6 +88,15 @@ func TestAnotherCopyOfTheFilmGivesItsAudio(t *testing.T) {
 	assert.InDelta(t, 9.5, hear(t, e, plan, 0)[0].Beep(9.1, 9.9), 0.002)
 }
 
+func TestSubtitlesInsideADubAreNamed(t *testing.T) {
+	t.Parallel()
+	e := newEncoder(t)
+	text := written(t, "text.srt", []byte("1\n00:00:01,000 --> 00:00:02,000\nHallo\n"))
+	dub := videotest.Make(t, "Film.de.mka", "-i "+text+" -c:a flac -c:s srt", audio(48_000, 12))
+	_, notes := added(t, e, probe(t, e, muteFilm(t, 12)), dub)
+	assert.Contains(t, notes, "Left out the subtitles in stream 1 (subrip)")
+}
+
 func TestAFileOfSubtitlesIsASourceOfItsOwn(t *testing.T) {
 	t.Parallel()
 	e := newEncoder(t)

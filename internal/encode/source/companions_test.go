@@ -111,3 +111,17 @@ func TestWhatTheNameOfAnAddedFileSays(t *testing.T) {
 		assert.Equal(t, remark, source.Describe("s3://masters/Film.mov", location).Remark, location)
 	}
 }
+
+func TestFilesInAStudiosFolderAreStrays(t *testing.T) {
+	found := companionsOf(t, "Film.mkv", "Rus Sound/North.TV/Film.mka", "Rus Sound/North.TV/Other.mka", "Subs/Russian/North/Film.srt")
+	assert.Equal(t, []recipe.Sidecar{{Name: "Rus Sound/North.TV/Film.mka"}}, found.Audio.Strays)
+	assert.Equal(t, []recipe.Sidecar{{Name: "Subs/Russian/North/Film.srt"}}, found.Subtitles.Strays)
+}
+
+func TestAFileIsExpectedToFollowItsMaster(t *testing.T) {
+	assert.Equal(t, "Audio/French/*.wav", source.FromMaster("/a/Who?.mp4", "/a/Audio/French/Who?.wav"))
+	assert.Equal(t, "https://b.example/de.wav", source.FromMaster("/a/Film.mp4", "https://b.example/de.wav?sig=1"))
+	assert.Equal(t, []string{"s3://masters/Dubs/New.de.wav", "s3://masters/Dubs/Old.de.wav"}, source.MovedWith("/a/Dubs/Old.de.wav", "/a/Old.mp4", "s3://masters/New.mp4"))
+	assert.Equal(t, []string{"https://b.example/de.wav?v=1"}, source.MovedWith("https://a.example/de.wav?v=1", "https://a.example/f.mp4?p=/x", "https://b.example/f.mp4"))
+	assert.Empty(t, source.MovedWith("/dubs/Old.de.wav", "/a/Old.mp4", "/b/New.mp4"))
+}

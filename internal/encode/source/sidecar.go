@@ -261,6 +261,14 @@ func (s *search) inLanguageFolder(found *Matches, folder, remark string, f film)
 		file.Remark += "." + norm.NFC.String(remark)
 		found.Own = append(found.Own, file)
 	}
+	// A folder further down may be a studio's, but it may also hold drafts.
+	deeper := slices.DeleteFunc(files, func(name string) bool {
+		return subtitleFiles.has(name) || audioFiles.has(name) || IsVideo(name) || Hidden(name)
+	})
+	for _, name := range deeper[:min(len(deeper), maxLanguageFolders)] {
+		inner, _ := s.list(path.Join(folder, name), f.stem)
+		found.Strays = append(found.Strays, f.among(path.Join(folder, name), inner)...)
+	}
 }
 
 // ambiguousCode is a remark that may be no language at all: bak, new, src and sd are all codes of languages.

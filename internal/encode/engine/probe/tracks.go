@@ -13,6 +13,7 @@ import (
 	"github.com/wick-cluster/wick/internal/encode/engine/audio"
 	"github.com/wick-cluster/wick/internal/encode/engine/demux"
 	"github.com/wick-cluster/wick/internal/encode/engine/label"
+	"github.com/wick-cluster/wick/internal/encode/engine/libav"
 	"github.com/wick-cluster/wick/internal/encode/engine/subtitles"
 	"github.com/wick-cluster/wick/internal/encode/layout"
 	"github.com/wick-cluster/wick/internal/encode/recipe"
@@ -73,6 +74,11 @@ func planAudio(source demux.Source, addition *wire.Addition, plan *media.Plan, r
 	}
 	if len(audioTracks) == 0 {
 		return nil, encode.Fault("it has no audio")
+	}
+	for _, t := range scan.Tracks {
+		if t.Kind == libav.Subtitles {
+			notes = append(notes, fmt.Sprintf("Left out the subtitles in %s of %s: wick takes only its audio. Save them as a file of their own.", name(t), addition.File))
+		}
 	}
 	r.Container, r.AudioTracks, r.Origin = scan.Container, audioTracks, origin+masterOf(addition.Film).Skipped
 
