@@ -985,6 +985,7 @@ components:
         recovered: {type: boolean, description: 'Says that the cluster went on after a loss, and `awaits_restore` that it serves no media yet.'}
         awaits_restore: {type: boolean}
         disputed: {type: array, items: {type: string}, description: 'Lists up to 1,000 titles that two ledgers decided differently, in an unknown order. The stricter value acts, and the cluster''s own media plays, until an operator decides again.'}
+        doubles: {type: array, items: {$ref: '#/components/schemas/Double'}, description: 'Lists up to 1,000 titles that play a restricted title''s film without its restrictions. It comes with `attention`.'}
         half_rotated: {type: boolean, description: 'Says that a rotation of the secret is under way, or was cut short.'}
         failing_webhooks: {type: array, items: {type: string}, description: Names those that have an event which could not be delivered yet.}
         removed_with_secret: {type: array, items: {type: string}, description: Lists the removed nodes whose cluster file still has the secret.}
@@ -1023,6 +1024,13 @@ components:
         working: {type: boolean, description: False once all is erased but the `remains`.}
         remains: {type: array, items: {$ref: '#/components/schemas/Leftover'}}
         lost_folders: {type: array, items: {$ref: '#/components/schemas/LostFolder'}, description: 'Given only at /catalog/deletions. The other fields say nothing of these folders, since no wait would end.'}
+    Double:
+      type: object
+      description: A title that a folder's import made of another title's film.
+      required: [id, of]
+      properties:
+        id: {type: string}
+        of: {type: string}
     Entry:
       type: object
       description: One viewer's request, and one line of the access log. It holds no signature, ticket or query.
@@ -1154,6 +1162,7 @@ components:
         bad: {type: integer}
         bytes_read: {type: integer, format: int64}
         fraction: {type: number, description: 'Goes from 0 to 1. Each source has an equal share of it, which fills as that is read.'}
+        ignored_columns: {type: string, description: 'Names the catalogue''s columns that wick does not read, in a sentence.'}
         result: {$ref: '#/components/schemas/ImportResult'}
         failure: {$ref: '#/components/schemas/Error'}
     ImportEvent:
@@ -1166,6 +1175,7 @@ components:
         bad: {type: integer}
         bytes_read: {type: integer, format: int64}
         fraction: {type: number, description: 'Goes from 0 to 1. Each source has an equal share of it, which fills as that is read.'}
+        ignored_columns: {type: string, description: 'Names the catalogue''s columns that wick does not read, in a sentence.'}
         result: {$ref: '#/components/schemas/ImportResult'}
         failure: {$ref: '#/components/schemas/Error'}
     ImportResult:

@@ -67,6 +67,7 @@ A FOLDER, or a prefix of a bucket, stands for the videos in and below it, named 
 		if err != nil {
 			return err
 		}
+		in.printIgnored(cmd.ErrOrStderr())
 		bar := newProgress(cmd.ErrOrStderr(), "sources probed")
 		result, err := client.Import(cmd.Context(), in.Catalog, bar.showImport)
 		bar.end()
@@ -75,7 +76,8 @@ A FOLDER, or a prefix of a bucket, stands for the videos in and below it, named 
 		}
 		in.printNotes(cmd.ErrOrStderr(), result)
 		in.printResult(cmd.OutOrStdout(), result)
-		if result.Added+result.Updated+result.Replaced+result.Unchanged == 0 {
+		hasBadRows := result.Skipped+len(in.unlisted) > 0
+		if hasBadRows && result.Added+result.Updated+result.Replaced+result.Unchanged == 0 {
 			return fmt.Errorf("%s has no good row", args[0])
 		}
 		return nil
@@ -88,6 +90,7 @@ type catalogInput struct {
 	listed   bool              // it is a folder or a prefix, so its lines mean nothing to anyone
 	unlisted []catalog.Problem // what could not be listed of a folder
 	notes    []string          // on what was passed over in a folder
+	ignored  string            // the note on its columns that are not read, or empty
 }
 
 // readCatalog reads a catalogue and checks its rows, so that a bad one troubles no cluster.
@@ -122,7 +125,7 @@ func readCatalog(ctx context.Context, path string, stdin io.Reader, skipBad bool
 	if err != nil {
 		return in, fmt.Errorf("%s was not imported:\n%w", path, err)
 	}
-	in.CSV = read.Bytes()
+	in.CSV, in.ignored = read.Bytes(), rows.IgnoredColumns
 	in.Base, err = filepath.Abs(filepath.Dir(path))
 	return in, err
 }
@@ -164,7 +167,7 @@ func (in *catalogInput) printResult(out io.Writer, result api.ImportResult) {
 		fmt.Fprintf(out, "Changed while the import ran, and left so: %s. To set the catalogue's values, import it again.\n", attention.Names(result.Overtaken, false))
 	}
 	if result.Differing > 0 {
-		fmt.Fprintf(out, "The catalogue has another name, popularity or date for %s: %s. A start changes none of those, but \"wick catalog import\" does.\n",
+		fmt.Fprintf(out, "The catalogue has another name, popularity, date or location for %s: %s. A start changes none of those, but \"wick catalog import\" does.\n",
 			attention.Count(result.Differing, "title"), attention.Names(result.DifferingIDs, false))
 	}
 	if result.Outdated > 0 {
@@ -180,7 +183,14 @@ func (in *catalogInput) printResult(out io.Writer, result api.ImportResult) {
 // printNotes says what was taken, and what was passed over.
 func (in *catalogInput) printNotes(out io.Writer, result api.ImportResult) {
 	printTaken(out, result.Taken)
-	printLines(out, slices.Concat(in.notes, result.Notes))
+	printLines(out, slices.DeleteFunc(slices.Concat(in.notes, result.Notes), func(note string) bool { return note == in.ignored }))
+}
+
+// printIgnored comes before the import, so that an operator can stop it before any title plays.
+func (in *catalogInput) printIgnored(out io.Writer) {
+	if in.ignored != "" {
+		fmt.Fprintln(out, printable(in.ignored))
+	}
 }
 
 func printLines(out io.Writer, lines []string) {

@@ -125,6 +125,7 @@ func useCatalog(cmd *cobra.Command, path string, cfg *local.Config) error {
 		fmt.Fprintf(cfg.Notes, "Nothing is imported: %v\n", err)
 		return nil
 	}
+	in.printIgnored(cfg.Notes)
 	in.SkipBad = in.listed
 	cfg.Catalog = &in.Catalog
 	cfg.Imported = func(result api.ImportResult) {

@@ -79,12 +79,19 @@ func (l *lineage) sourceOf(id media.TitleID) *media.Source {
 	return nil
 }
 
+// has reports whether some revision has a file with that record.
+func (l *lineage) has(record *media.Source) bool {
+	return slices.ContainsFunc(l.revisions, func(revision *media.Title) bool {
+		return slices.ContainsFunc(revision.Plan.Sources(), record.SameRecord)
+	})
+}
+
 // move gives a file its new record in every revision that has the old one. Revisions share tracks,
 // and so must agree on where those come from.
 func (l *lineage) move(from, to media.Source) {
 	for _, revision := range l.revisions {
 		for _, source := range revision.Plan.Sources() {
-			if sameRecord(source, &from) {
+			if source.SameRecord(&from) {
 				to.Recipe = source.Recipe
 				*source = to
 				l.changed[revision.ID] = revision

@@ -130,7 +130,7 @@ func (m *titleMerge) applyTombstones() error {
 			return err
 		}
 	}
-	return nil
+	return m.addDeletedFiles(m.own.ID, m.joined.DeletedFiles)
 }
 
 // deleteUnlistedTracks has the disks erase the tracks that tombstones name, and no living revision lists. A deleted revision's

@@ -11,7 +11,8 @@ import (
 // The sender has made sure that the content is the same. The recipe stays, whatever To has.
 type Relocation struct {
 	ID media.TitleID `cbor:"1,keyasint"`
-	// From, if set, is what the source must still be. Otherwise the verdict is Moved.
+	// From, if set, is what the source must still be. Otherwise the verdict is Moved. From cluster version 7, it may be
+	// any file of any of the title's revisions.
 	From *media.Source `cbor:"2,keyasint,omitempty"`
 	To   media.Source  `cbor:"3,keyasint"`
 }
@@ -57,10 +58,13 @@ func (d *catalogTxn) relocate(id media.TitleID, relocations []Relocation) (verdi
 	err = d.moveFiles(id, func(title *lineage) {
 		for _, r := range relocations {
 			source := title.sourceOf(r.ID)
+			if d.version >= member.Version7 && r.From != nil && title.has(r.From) {
+				source = r.From
+			}
 			switch {
 			case source == nil:
 				verdicts = append(verdicts, Unknown)
-			case overtaken, r.From != nil && !sameRecord(r.From, source):
+			case overtaken, r.From != nil && !r.From.SameRecord(source):
 				verdicts = append(verdicts, Moved)
 			default:
 				verdicts = append(verdicts, Accepted)

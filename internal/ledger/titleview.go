@@ -25,11 +25,12 @@ type titleView struct {
 // readTitle reads a title's restrictions and tombstones.
 func readTitle(db reader, list terms, id media.TitleID) (*titleView, error) {
 	t := &titleView{Title: merge.Title{ID: id}, terms: list}
-	var listingErr, mergedErr, tombstonesErr error
+	var listingErr, mergedErr, tombstonesErr, filesErr error
 	t.listing, listingErr = listingOf(db, id)
 	t.merged, _, mergedErr = lookup(db, idKey(spaceMerged, id), decodeAs[mergedTitle])
 	t.Tombstones, tombstonesErr = tombstonesOf(db, id, t.listing)
-	if err := errors.Join(listingErr, mergedErr, tombstonesErr); err != nil {
+	t.DeletedFiles, filesErr = deletedFilesOf(db, id)
+	if err := errors.Join(listingErr, mergedErr, tombstonesErr, filesErr); err != nil {
 		return t, err
 	}
 	a, at := t.listing.Availability, t.listing.Decided

@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"maps"
@@ -186,15 +185,6 @@ func (l *Ledger) eachDeletionMarker(visit func(id media.TitleID, serial uint64))
 		return fmt.Errorf("list deleted titles: %w", err)
 	}
 	return nil
-}
-
-// sameRecord reports whether two sources are one file at one place, as far as was last known.
-func sameRecord(a, b *media.Source) bool {
-	encode := func(s media.Source) []byte {
-		s.Recipe = nil
-		return must(encoding.Marshal(s))
-	}
-	return a.Location == b.Location && bytes.Equal(encode(*a), encode(*b))
 }
 
 // checkFiles makes sure that each track's file is there, and that its name is one of this title's.

@@ -4,10 +4,12 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/ledger/legacy"
+	"github.com/wick-cluster/wick/internal/ledger/merge"
 	"github.com/wick-cluster/wick/internal/sleep"
 )
 
@@ -73,6 +75,9 @@ func (c Command) Needs() member.Version {
 		version = member.Version7
 	}
 	if c.Requires != 0 || len(c.IfFewer) > 0 {
+		version = member.Version7
+	}
+	if c.Merge != nil && slices.ContainsFunc(c.Merge.Titles, func(t merge.Title) bool { return len(t.DeletedFiles) > 0 }) {
 		version = member.Version7
 	}
 	for _, next := range c.Then {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"reflect"
+	"slices"
 	"strings"
 )
 
@@ -39,13 +40,15 @@ func (p *Plan) Relocated(to *Source) Plan {
 	return moved
 }
 
-// SameContent compares all that both know of the content.
-func (s *Source) SameContent(other *Source) bool {
-	if s.Digest != nil && other.Digest != nil {
-		return bytes.Equal(s.Digest, other.Digest)
-	}
-	return withoutStamp(s.Fingerprint) == withoutStamp(other.Fingerprint)
+// SameRecord reports whether two sources are one file at one place, as far as was last known. Their recipes may differ.
+func (s *Source) SameRecord(other *Source) bool {
+	samePlace := s.Location == other.Location && slices.Equal(s.Within, other.Within)
+	sameVersion := s.Fingerprint == other.Fingerprint && s.Mark == other.Mark && s.Version == other.Version
+	return samePlace && sameVersion && bytes.Equal(s.Digest, other.Digest)
 }
+
+// SameContent compares all that both know of the content.
+func (s *Source) SameContent(other *Source) bool { return s.FileID().SameContent(other.FileID()) }
 
 // withoutStamp keeps a fingerprint's first and last parts: the size and the samples' hash.
 func withoutStamp(fingerprint string) string {

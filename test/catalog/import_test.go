@@ -67,7 +67,7 @@ func TestOneBadFileStopsNothing(t *testing.T) {
 	require.NoError(t, os.Chtimes(filepath.Join(folder, "touched.mp4"), time.Time{}, time.Now().Add(-time.Hour)))
 	put(t, filepath.Join(folder, "edited.mp4"), film(t, 5))
 	put(t, filepath.Join(folder, "half.mp4"), content[:len(content)/2])
-	put(t, filepath.Join(folder, "new.mp4"), content)
+	put(t, filepath.Join(folder, "new.mp4"), film(t, 6))
 	said := restart()
 	assert.Regexp(t, `Left out: title half: .*truncated`, said)
 	assert.Regexp(t, `Left out: title edited: .*--replace`, said)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"log/slog"
 	"net/http/httptest"
+	"os"
 	"path/filepath"
 	"strings"
 	"sync"
@@ -206,6 +207,10 @@ func (f *follower) ProbeWith(ctx context.Context, location string, options recip
 	f.probes++
 	plan := media.StandInPlan(time.Minute, media.StandIn{})
 	plan.Build, plan.StandIn, plan.Source = f.build, nil, &media.Source{Location: location, Fingerprint: f.fingerprint}
+	plan.Source.Digest, _ = os.ReadFile(location) // nil for the many files that tests only name
+	if strings.HasPrefix(location, "s3://") {     // a listing would pass over a film that is known
+		plan.Source.Fingerprint += "," + location
+	}
 	made := recipe.Recipe{Version: recipe.Version, Options: options}
 	ladder, err := options.Profile.Ladder()
 	if err != nil {
@@ -250,7 +255,7 @@ func (f *follower) keyOf(t *testing.T, key media.Key) media.Key {
 func (f *follower) Recognize(_ context.Context, old *media.Source, location string, _ bool) (source.Recognition, error) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if old.Fingerprint != f.fingerprint {
+	if was, _, _ := strings.Cut(old.Fingerprint, ","); was != f.fingerprint {
 		return source.Recognition{}, source.ErrChanged
 	}
 	moved := *old

@@ -151,6 +151,7 @@ func (h *importHandler) readRows(r *http.Request, body io.Reader, im *importer.I
 		im.Rows[i].Line = 0 // nobody has the file
 	}
 	im.Bad, im.Notes = append(listing.Bad, im.Bad...), append(listing.Notes, im.Notes...)
+	im.Board.Announce(im.IgnoredColumns)
 	if err := im.KeepIDs(r.Context()); err != nil {
 		return err
 	}
@@ -202,6 +203,7 @@ func (h *importHandler) runImport(ctx context.Context, im *importer.Import, prog
 	if went := result.Added + result.Updated + result.Replaced; err != nil && went > 0 {
 		refused := *h.explain(callerOf(ctx).Request, err)
 		refused.Message += whatWentIn(went, result.Taken)
+		refused.Message = strings.TrimSpace(refused.Message + "\n" + im.IgnoredColumns)
 		err = &refused
 	}
 	if result.Added+result.Updated+result.Replaced+result.Skipped > 0 {

@@ -6,6 +6,7 @@ import (
 	"net/http/pprof"
 
 	"github.com/wick-cluster/wick/internal/operate/admin/importer"
+	"github.com/wick-cluster/wick/internal/operate/admin/owners"
 	"github.com/wick-cluster/wick/internal/operate/api"
 	"github.com/wick-cluster/wick/internal/serve/drm"
 )
@@ -42,8 +43,9 @@ func newHandlers(d *decider) (h handlers) {
 
 	h.ladders = &profileHandler{decider: d}
 	h.importing = &importHandler{decider: d, contentKeys: keys, ladders: h.ladders, takedowns: h.takedowns}
+	files := owners.NewIndex(d.Ledger)
 	h.importing.importer = &importer.Importer{
-		Ledger: d.Ledger, Profile: d.Cluster.Profile, Sources: d.Sources, ProbeTracks: d.ProbeTracks,
+		Ledger: d.Ledger, Profile: d.Cluster.Profile, Sources: d.Sources, Owners: files, ProbeTracks: d.ProbeTracks,
 		Current: d.mayImport, Commit: d.commit, NeedPlace: d.needPlace, KeysFor: keys.keysFor,
 	}
 	h.changes = &changeHandler{decider: d, catalog: h.catalog, contentKeys: keys, importing: h.importing, takedowns: h.takedowns}
@@ -53,7 +55,7 @@ func newHandlers(d *decider) (h handlers) {
 	h.tokens = &tokenHandler{decider: d, takedowns: h.takedowns}
 	h.secrets = &secretHandler{decider: d, signer: h.signer, tokens: h.tokens, takedowns: h.takedowns}
 	h.webhooks = &webhookHandler{decider: d}
-	h.monitor = &statusHandler{view: d.view, leftovers: h.leftovers}
+	h.monitor = &statusHandler{view: d.view, leftovers: h.leftovers, files: files}
 	h.members = &nodeHandler{decider: d, signer: h.signer, merger: h.merger}
 	h.leases = &leaseHandler{decider: d, takedowns: h.takedowns}
 	h.backups = &backupHandler{decider: d, merger: h.merger, takedowns: h.takedowns}

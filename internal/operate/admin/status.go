@@ -14,6 +14,7 @@ import (
 	"github.com/wick-cluster/wick/internal/encode/source/renew"
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/media"
+	"github.com/wick-cluster/wick/internal/operate/admin/owners"
 	"github.com/wick-cluster/wick/internal/operate/admin/roster"
 	"github.com/wick-cluster/wick/internal/operate/admin/starts"
 	"github.com/wick-cluster/wick/internal/operate/api"
@@ -24,6 +25,7 @@ import (
 
 const (
 	overviewTimeout = 2 * time.Second
+	maxDoubles      = 1000
 	maxDisputed     = 1000
 )
 
@@ -31,6 +33,7 @@ const (
 type statusHandler struct {
 	*view
 	leftovers *deletionHandler
+	files     *owners.Index
 }
 
 func (h *statusHandler) status(*http.Request) (api.Status, error) {
@@ -65,13 +68,19 @@ func (h *statusHandler) cluster(r *http.Request) (api.Cluster, error) {
 	ctx, cancel := context.WithTimeout(r.Context(), overviewTimeout)
 	defer cancel()
 	var setbacks starts.Setbacks
+	var doubles []owners.Double
+	var doublesErr error
 	var asking sync.WaitGroup
 	health := r.URL.Query().Get("health") == "1"
 	if health {
 		asking.Go(func() { setbacks = h.Setbacks(ctx) })
+		asking.Go(func() { doubles, doublesErr = h.files.Doubles(ctx) })
 	}
 	overview, err := h.Coordinator.Overview(ctx)
 	asking.Wait()
+	if doublesErr != nil {
+		return api.Cluster{}, doublesErr
+	}
 	if err != nil {
 		overview = wire.Overview{View: h.Coordinator.View()}
 	}
@@ -128,6 +137,9 @@ func (h *statusHandler) cluster(r *http.Request) (api.Cluster, error) {
 	}
 	for _, id := range disputed {
 		reply.Disputed = append(reply.Disputed, string(id))
+	}
+	for _, double := range doubles[:min(len(doubles), maxDoubles)] {
+		reply.Doubles = append(reply.Doubles, api.Double{ID: string(double.ID), Of: string(double.Of)})
 	}
 	for _, pin := range h.Ledger.Settings(ledger.WarmPrefix) {
 		reply.Warming = append(reply.Warming, strings.TrimPrefix(pin.Name, ledger.WarmPrefix))

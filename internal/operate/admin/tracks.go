@@ -183,9 +183,8 @@ func (h *trackHandler) planTracks(current *media.Title, change trackChange, cmd 
 	}
 	next := &media.Title{ID: current.ID, Plan: plan} // with the new place of any file that has moved
 	unchanged := revise.Same(current, &plan)
-	if unchanged {
-		cmd.Relocate = movedFiles(current, &plan)
-	} else {
+	cmd.Relocate = movedFiles(current, &plan)
+	if !unchanged {
 		next, err = h.catalog.nextRevision(current, plan)
 		if err != nil {
 			return api.TrackResult{}, err
@@ -219,13 +218,14 @@ func refuseTracks(err error) error {
 // movedFiles notes where a file that was added again now lies.
 func movedFiles(current *media.Title, plan *media.Plan) (moves []ledger.Relocation) {
 	for _, track := range plan.Listed {
-		if track.File == 0 {
+		old := current.Plan.Track(track.Rendition)
+		if track.File == 0 || old == nil {
 			continue
 		}
-		was := current.Plan.OfFile(current.Plan.Track(track.Rendition).File).Source
+		was := current.Plan.OfFile(old.File).Source
 		now := plan.OfFile(track.File).Source
 		if was.Location != now.Location || was.Fingerprint != now.Fingerprint {
-			moves = append(moves, ledger.Relocation{ID: track.ID, To: *now})
+			moves = append(moves, ledger.Relocation{ID: track.ID, From: was, To: *now})
 		}
 	}
 	return moves

@@ -50,6 +50,8 @@ type Cluster struct {
 	// Disputed lists up to 1,000 titles that two ledgers decided differently, in an unknown order. The stricter value
 	// acts, and the cluster's own media plays, until an operator decides again.
 	Disputed []string `json:"disputed,omitempty"`
+	// Doubles lists up to 1,000 titles that play a restricted title's film without its restrictions. It comes with Attention.
+	Doubles []Double `json:"doubles,omitempty"`
 	// HalfRotated says that a rotation of the secret is under way, or was cut short.
 	HalfRotated bool `json:"half_rotated,omitempty"`
 	// FailingWebhooks names those that have an event which could not be delivered yet.
@@ -273,3 +275,9 @@ type Error struct {
 }
 
 func (e *Error) Error() string { return e.Message }
+
+// Double is a title that a folder's import made of another title's film.
+type Double struct {
+	ID string `json:"id"`
+	Of string `json:"of"`
+}

@@ -55,7 +55,10 @@ func (r *Row) Namings() (namings []Naming) {
 			break
 		}
 		own := namingOf(r.Source[:at+1], r.Source[at+1:])
-		hasPlainID := r.ID == own.Plain && r.Name == trim(nameOf(own.Path))
+		// An operator may have edited the name that a listing gave, or its path, and yet kept its id.
+		hasListedPath := r.Name != "" && media.IsListable(r.Source)
+		looksListed := hasListedPath || r.Name == trim(nameOf(own.Path))
+		hasPlainID := r.ID == own.Plain && looksListed
 		if r.ID == own.Hashed || hasPlainID {
 			namings, root = slices.Insert(namings, 0, own), r.Source[:at+1]
 		}
@@ -70,6 +73,11 @@ func (r *Row) Namings() (namings []Naming) {
 		}
 	}
 	return namings
+}
+
+// IsListedID reports whether a listing could have given an id to the file at a location.
+func IsListedID(id media.TitleID, location string) bool {
+	return (&Row{ID: id, Name: nameOf(location), Source: location}).Namings() != nil
 }
 
 func nameOf(file string) string { return withoutExtension(path.Base(file)) }

@@ -40,6 +40,13 @@ func (b *Board) Titles(offset, limit int) []api.ImportTitle {
 	return slices.Clone(rest[:min(limit, len(rest))])
 }
 
+// Announce has the progress say, from the start, which columns are ignored.
+func (b *Board) Announce(ignoredColumns string) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.counts.IgnoredColumns = ignoredColumns
+}
+
 func (b *Board) list(rows []catalog.Row) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
@@ -122,12 +129,12 @@ func (b *Board) markBad(problems []catalog.Problem) {
 	}
 }
 
-// markImported passes over those of a group that are bad.
+// markImported leaves out those of a group that are bad, or were passed over.
 func (b *Board) markImported(group []finding) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	for _, f := range group {
-		if title := b.byID[f.ID]; title.State != api.TitleBad {
+		if title := b.byID[f.ID]; title.State != api.TitleBad && f.passed == nil {
 			title.State = api.TitleImported
 			b.counts.Imported++
 		}

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"reflect"
 	"slices"
 	"time"
 
@@ -40,6 +39,8 @@ type change struct {
 	counters []*int
 	// skipped has the titles that the ledger left alone, since they changed after they were compared.
 	skipped map[media.TitleID]bool
+	// found has the moves of the rows that are passed over.
+	found moves
 }
 
 // settle corrects the change's report by what the ledger made of it.
@@ -146,7 +147,22 @@ func (r *Import) judge(c *change, f finding, titleState *ledger.TitleState) {
 
 // decide adds a row's part to a change, or says why it can't.
 func (r *Import) decide(c *change, f *finding, titleState *ledger.TitleState) error {
-	old, next := titleState.Current, titleState.Next
+	if f.passed == nil && f.plan != nil { // a title may have got the file since it was read
+		claimants, err := r.claimants(f, titleState)
+		if err != nil {
+			return err
+		} else if len(claimants) > 0 {
+			f.passed = &passedOver{owner: claimants[0]}
+		}
+	}
+	if f.passed != nil {
+		return r.notePassed(c, f)
+	}
+	old, err := r.baseOf(f, titleState.Current)
+	if err != nil {
+		return err
+	}
+	next := titleState.Next
 	var was media.Title
 	if old != nil {
 		was = *old
@@ -160,7 +176,7 @@ func (r *Import) decide(c *change, f *finding, titleState *ledger.TitleState) er
 	overtaken := r.unseen(titleState.Decided.Media)
 	title, edit := was, r.editOf(f.Row)
 	if r.Defaults {
-		c.keepDefaults(&edit, titleState)
+		c.keepDefaults(&edit, titleState, f.elsewhere)
 	}
 	lost := edit.Yield(&title, titleState.Decided, r.unseen)
 	edit.Apply(&title)
@@ -177,7 +193,7 @@ func (r *Import) decide(c *change, f *finding, titleState *ledger.TitleState) er
 	switch {
 	case old != nil && err == nil && difference == "" && !r.Reencode:
 		noteValues()
-		r.update(c, f, old, &title, edit, overtaken)
+		r.update(c, f, old, &title, edit, overtaken, titleState.Current.ID)
 		return nil
 	case overtaken:
 		return ledger.ErrOvertaken
@@ -201,6 +217,9 @@ func (r *Import) decide(c *change, f *finding, titleState *ledger.TitleState) er
 		return err
 	}
 	c.Titles = append(c.Titles, title)
+	if !f.oldStay {
+		c.Relocate = append(c.Relocate, f.moves...)
+	}
 	edit.Held = r.holdOf(titleState)
 	if edit.Held != nil {
 		notes = append(notes, api.StagedNote)
@@ -231,13 +250,27 @@ func (f *finding) sawSourceOf(revision *media.Title) bool {
 	return f.seen.SameContent(revision.Plan.Source) && bytes.Equal(f.seen.Recipe, revision.Plan.Source.Recipe)
 }
 
-// liesElsewhere reports whether a row that has a revision's media names another location for it.
+// liesElsewhere reports whether a row that has a revision's media shows another location for one of its files.
 func (f *finding) liesElsewhere(revision *media.Title) bool {
 	found := f.same
 	if found == nil && f.plan != nil {
 		found = f.plan.Source
 	}
-	return found != nil && found.Location != revision.Plan.Source.Location
+	masterHasMoved := found != nil && found.Location != revision.Plan.Source.Location
+	return masterHasMoved || f.moves.areDue(&revision.Plan)
+}
+
+// baseOf gives the revision that a row is judged against: the newest, or the live one if the row has that one's master.
+func (r *Import) baseOf(f *finding, newest *media.Title) (*media.Title, error) {
+	if newest == nil || f.same == nil || f.comparedTo == newest.ID {
+		return newest, nil
+	}
+	files, err := r.Ledger.FilesOf(f.ID)
+	if err != nil || files.Live == nil || files.Live.ID != f.comparedTo {
+		return newest, err
+	}
+	files.Live.Name, files.Live.Popularity = newest.Name, newest.Popularity // only the newest has the title's
+	return files.Live, nil
 }
 
 // holdOf gives the hold that keeps a title's next revision from viewers, or nil if they are to get it.
@@ -300,17 +333,19 @@ func (f *finding) difference(old *media.Title) (string, error) {
 }
 
 // update brings a title up to date with a row that has the same media.
-func (r *Import) update(c *change, f *finding, old, title *media.Title, edit ledger.Edit, overtaken bool) {
+func (r *Import) update(c *change, f *finding, old, title *media.Title, edit ledger.Edit, overtaken bool, newest media.TitleID) {
 	moved := false
 	if !overtaken && f.comparedTo == old.ID {
-		moved = !reflect.DeepEqual(f.same, f.seen) || f.same.Location != old.Plan.Source.Location
+		if len(f.moves) == 0 && f.same.Location != old.Plan.Source.Location { // it was moved meanwhile: the ledger has the row read again
+			f.moves = moves{{ID: old.ID, From: f.seen, To: *f.same}}
+		}
+		moved = len(f.moves) > 0
 	}
 	if overtaken && !r.Defaults && f.liesElsewhere(old) {
 		c.Overtaken = append(c.Overtaken, string(f.ID))
 	}
 	if moved {
-		c.Relocate = append(c.Relocate, ledger.Relocation{ID: old.ID, From: f.seen, To: *f.same})
-		c.Relocate = append(c.Relocate, f.movedWith...)
+		c.Relocate = append(c.Relocate, f.moves...)
 	}
 	edited := title.Name != old.Name || title.Popularity != old.Popularity || title.Availability != old.Availability
 	if f.unverified {
@@ -322,10 +357,10 @@ func (r *Import) update(c *change, f *finding, old, title *media.Title, edit led
 	}
 	switch {
 	case moved || edited:
-		r.add(c, &c.Updated, edit, old.ID)
+		r.add(c, &c.Updated, edit, newest)
 	case r.Defaults:
 		c.Unchanged++
 	default:
-		r.add(c, &c.Unchanged, edit, old.ID)
+		r.add(c, &c.Unchanged, edit, newest)
 	}
 }

@@ -13,7 +13,6 @@ import (
 	"github.com/wick-cluster/wick/internal/encode/layout"
 	"github.com/wick-cluster/wick/internal/encode/recipe"
 	"github.com/wick-cluster/wick/internal/encode/source"
-	"github.com/wick-cluster/wick/internal/encode/source/renew"
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/media"
 	"github.com/wick-cluster/wick/internal/operate/admin/revise"
@@ -24,10 +23,11 @@ import (
 // finding is what was learned of a row's media.
 type finding struct {
 	*catalog.Row
-	err      error // the row is bad
-	ownFault error // wick could not look at it, and refuses the import with this
-	isNew    bool  // the cluster has never had its id
-	unread   bool  // it has only had a glance
+	location string // of its source
+	err      error  // the row is bad
+	ownFault error  // wick could not look at it, and refuses the import with this
+	isNew    bool   // the cluster has never had its id
+	unread   bool   // it has only had a glance
 
 	plan  *media.Plan // nil if there was no need to probe a source
 	notes []string
@@ -38,15 +38,20 @@ type finding struct {
 	comparedTo   media.TitleID
 	seen         *media.Source // the title's record at the time
 	same         *media.Source
-	sameSidecars bool // so have the files of subtitles beside it
-	outdated     bool // a new revision of it would have a newer encoder
-	unverified   bool // it was only not found to differ
-	relaid       bool // the row gives the same source another layout
-	reprofiled   bool // or another profile
-	reprepared   bool // or another start, end, loudness or cues
-	redoesFiles  bool // the title's further files must be planned again too
-	// movedWith has the title's other files that have moved with its source.
-	movedWith []ledger.Relocation
+	sameSidecars bool  // so have the files of subtitles beside it
+	outdated     bool  // a new revision of it would have a newer encoder
+	unverified   bool  // it was only not found to differ
+	relaid       bool  // the row gives the same source another layout
+	reprofiled   bool  // or another profile
+	reprepared   bool  // or another start, end, loudness or cues
+	redoesFiles  bool  // the title's further files must be planned again too
+	moves        moves // of the title's files
+	// oldStay says that the new place lacks subtitles that are to stay on air, so only the new revision is there.
+	oldStay bool
+	// elsewhere says that a start's row has a copy of the title's source, which stays where it is.
+	elsewhere bool
+
+	passed *passedOver // set if the row is passed over
 }
 
 // examine looks at rows all together.
@@ -135,37 +140,27 @@ func (r *Import) mayRevise(id media.TitleID, titleState *ledger.TitleState) bool
 }
 
 // look probes a source only if it may become a new revision.
-func (r *Import) look(ctx context.Context, f *finding) error {
-	location, err := r.locate(f.Row)
+func (r *Import) look(ctx context.Context, f *finding) (err error) {
+	f.location, err = r.locate(f.Row)
 	if err != nil {
 		return err
 	}
-	r.Board.begin(f.ID, location)
-	titleStates, err := r.Ledger.TitleStates([]media.TitleID{f.ID})
-	if err != nil {
+	r.Board.begin(f.ID, f.location)
+	state, stateErr := r.Ledger.TitleState(f.ID)
+	files, err := r.Ledger.FilesOf(f.ID)
+	if err := errors.Join(stateErr, err); err != nil {
 		return ownError{err}
 	}
-	f.isNew = titleStates[0].Current == nil && titleStates[0].Next == f.ID
-	old := titleStates[0].Current
+	f.isNew = state.Current == nil && state.Next == f.ID
+	old := state.Current
 	if old != nil && old.Plan.Source != nil {
-		f.comparedTo, f.seen = old.ID, old.Plan.Source
-		if r.onlyProfile && len(f.seen.Within) > 0 { // nobody has named the file anew, so it gains no rights
-			ctx = source.Confine(ctx, new(source.Prefixes(f.seen.Within)))
+		if within := old.Plan.Source.Within; r.onlyProfile && len(within) > 0 { // nobody has named the file anew, so it gains no rights
+			ctx = source.Confine(ctx, new(source.Prefixes(within)))
 		}
-		found, err := r.Sources.Recognize(ctx, old.Plan.Source, location, r.Replace)
-		if old.Plan.Undigested() && renew.IsBroken(r.Ledger, old.ID) { // its store may have hidden an edit
-			found.Unknown = err == nil
+		old, err = r.recognize(ctx, f, old, files)
+		if err != nil || f.passed != nil {
+			return err
 		}
-		switch {
-		case errors.Is(err, source.ErrChanged), found.Unknown && r.Replace: // unknown is not the same
-		case err != nil:
-			return fmt.Errorf("%s: %w", source.Redact(location), fromSources(err))
-		default:
-			f.same, f.unverified = &found.Record, found.Unknown
-		}
-	}
-	if err := r.followFiles(ctx, f, old); err != nil {
-		return err
 	}
 	if r.onlyProfile && f.same == nil {
 		return errNotTheSameSource
@@ -174,16 +169,16 @@ func (r *Import) look(ctx context.Context, f *finding) error {
 	if err != nil {
 		return err
 	}
-	if !r.mayRevise(f.ID, &titleStates[0]) {
-		return r.checkMove(ctx, f, old)
+	if !r.mayRevise(f.ID, &state) {
+		if f.same == nil {
+			return nil // the row will be refused
+		}
+		return r.follow(ctx, f, old, files.Revisions)
 	}
-	plan, notes, err := r.Sources.ProbeWith(ctx, location, options)
-	if err != nil {
-		return fromSources(err)
+	if err := r.probe(ctx, f, &state, options); err != nil || f.passed != nil {
+		return err
 	}
-	r.Board.readWhole(f.ID, source.SizeOf(plan.Source))
-	f.plan, f.notes = &plan, notes
-	if err := plan.CheckTracks(); err != nil {
+	if err := r.follow(ctx, f, old, files.Revisions); err != nil {
 		return err
 	}
 	probesAgain := r.Reencode || f.redoesFiles
@@ -194,6 +189,25 @@ func (r *Import) look(ctx context.Context, f *finding) error {
 		return nil
 	}
 	return r.compareSidecars(ctx, f, old)
+}
+
+// probe plans a row's source, unless that turns out to be another title's.
+func (r *Import) probe(ctx context.Context, f *finding, state *ledger.TitleState, options recipe.Options) error {
+	if f.isNew { // its place may tell, with nothing to read
+		if err := r.passOver(ctx, f, state); err != nil || f.passed != nil {
+			return err
+		}
+	}
+	plan, notes, err := r.Sources.ProbeWith(ctx, f.location, options)
+	if err != nil {
+		return fromSources(err)
+	}
+	r.Board.readWhole(f.ID, source.SizeOf(plan.Source))
+	f.plan, f.notes = &plan, notes
+	if err := plan.CheckTracks(); err != nil {
+		return err
+	}
+	return r.passOver(ctx, f, state)
 }
 
 // options says how to read a row's source. An empty cell keeps the title's profile. It keeps its layout too,
@@ -240,18 +254,6 @@ func prepare(p recipe.Preparation, given catalog.Preparation) (recipe.Preparatio
 		return p, fmt.Errorf("its end at %s is not after its start at %s", p.End, p.Start)
 	}
 	return p, nil
-}
-
-// checkMove refuses a new place for a source that lacks the title's files of subtitles.
-func (r *Import) checkMove(ctx context.Context, f *finding, old *media.Title) error {
-	if f.same == nil || source.Redact(f.same.Location) == source.Redact(f.seen.Location) {
-		return nil
-	}
-	err := r.Sources.CheckSidecars(ctx, &media.Title{ID: old.ID, Plan: old.Plan.Relocated(f.same)}, nil)
-	if errors.Is(err, encode.ErrSource) {
-		return fmt.Errorf("its subtitles are not at the new place (%w): put them there too, or make a new revision with --replace", err)
-	}
-	return fromSources(err)
 }
 
 // compareSidecars finds out whether a source that is the same as ever has the same files of subtitles too.

@@ -42,6 +42,9 @@ func (r *Import) runSources(ctx context.Context) error {
 	slices.SortStableFunc(r.Rows, func(a, b catalog.Row) int { return cmp.Compare(b.Popularity, a.Popularity) })
 	r.Board.list(r.Rows)
 	defer r.Board.end()
+	if r.IgnoredColumns != "" {
+		r.report()
+	}
 
 	var running sync.WaitGroup
 	defer running.Wait()

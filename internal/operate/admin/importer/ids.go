@@ -21,7 +21,8 @@ import (
 // of a file whose title is restricted.
 func (r *Import) KeepIDs(ctx context.Context) error {
 	var inUse map[media.TitleID]bool
-	restricted, fresh := map[string]media.TitleID{}, map[media.TitleID]bool{}
+	restricted := map[string]media.TitleID{}
+	r.fresh = map[media.TitleID]bool{}
 	dropped := map[media.TitleID]bool{}
 	for i := range r.Rows {
 		row := &r.Rows[i]
@@ -29,12 +30,18 @@ func (r *Import) KeepIDs(ctx context.Context) error {
 		if namings == nil {
 			continue
 		}
+		location, _ := r.locate(row) // a bad one is named later
+		row.Listed = media.IsListable(location)
 		was, err := r.earlierName(ctx, row.ID, namings)
 		switch {
 		case err != nil:
 			return err
 		case was == nil:
-			fresh[row.ID] = true
+			state, err := r.Ledger.TitleState(row.ID)
+			if err != nil {
+				return err
+			}
+			r.fresh[row.ID] = state.Next == row.ID
 			continue
 		case row.SameFile != "" && was.restricted:
 			restricted[row.SameFile] = was.id
@@ -57,7 +64,7 @@ func (r *Import) KeepIDs(ctx context.Context) error {
 		}
 	}
 	r.Rows = slices.DeleteFunc(r.Rows, func(row catalog.Row) bool {
-		if id, ok := restricted[row.SameFile]; ok && fresh[row.ID] {
+		if id, ok := restricted[row.SameFile]; ok && r.fresh[row.ID] {
 			r.remark(fmt.Sprintf("%q is passed over: it is the file of title %s, which is withdrawn or deleted, or has dates.", row.Source, id))
 			return true
 		}

@@ -23,6 +23,7 @@ import (
 	"github.com/wick-cluster/wick/internal/encode/source"
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/media"
+	"github.com/wick-cluster/wick/internal/operate/admin/owners"
 	"github.com/wick-cluster/wick/internal/operate/admin/protect"
 	"github.com/wick-cluster/wick/internal/operate/api"
 	"github.com/wick-cluster/wick/internal/operate/catalog"
@@ -60,6 +61,7 @@ type Importer struct {
 	Ledger  *ledger.Ledger
 	Profile media.StandIn
 	Sources Sources
+	Owners  *owners.Index
 	// ProbeTracks plans the tracks of a file of subtitles or audio, for a film.
 	ProbeTracks func(ctx context.Context, film *media.Plan, location string) (media.Plan, []string, error)
 	// KeysFor gets titles' keys. For a dry run it asks no key server.
@@ -109,6 +111,7 @@ type Import struct {
 	mayLackPlace bool
 	total        api.ImportResult
 	keys         Keys
+	fresh        map[media.TitleID]bool // the listed ids that the cluster did not have when the import began
 
 	Board     *Board
 	reporting sync.Mutex
@@ -179,6 +182,9 @@ func (r *Import) take(ctx context.Context, findings []finding) error {
 		if err != nil {
 			return err
 		}
+		if err := r.commitFound(ctx, c); err != nil {
+			return err
+		}
 		r.addToTotal(c)
 		if len(c.skipped) == 0 {
 			return nil
@@ -208,11 +214,11 @@ func (r *Import) addToTotal(c *change) {
 	t.Unverified, t.Outdated, t.Differing = t.Unverified+c.Unverified, t.Outdated+c.Outdated, t.Differing+c.Differing
 	t.Changes, t.Taken, t.OutdatedIDs = listOn(t.Changes, c.Changes), listOn(t.Taken, c.Taken), listOn(t.OutdatedIDs, c.OutdatedIDs)
 	t.Overtaken, t.DifferingIDs = listOn(t.Overtaken, c.Overtaken), listOn(t.DifferingIDs, c.DifferingIDs)
-	r.Bad = append(r.Bad, c.bad...)
+	r.Bad, r.Notes = append(r.Bad, c.bad...), listOn(r.Notes, c.Notes)
 }
 
 func listOn[T any](list, more []T) []T {
-	return append(list, more[:min(len(more), maxListed-len(list))]...)
+	return append(list, more[:min(len(more), max(0, maxListed-len(list)))]...)
 }
 
 // commit makes the change that the findings call for, whole or not at all. If another decision

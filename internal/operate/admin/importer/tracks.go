@@ -6,11 +6,9 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"strings"
 
 	"github.com/wick-cluster/wick/internal/encode/packaging"
 	"github.com/wick-cluster/wick/internal/encode/source"
-	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/media"
 	"github.com/wick-cluster/wick/internal/operate/admin/revise"
 	"github.com/wick-cluster/wick/internal/operate/api"
@@ -24,6 +22,7 @@ func (r *Import) planRevision(revision *media.Title, f *finding, old *media.Titl
 		if err != nil {
 			return nil, err
 		}
+		f.moves.applyTo(&revision.Plan)
 	}
 	isUndeletion := old == nil && revision.ID.Revision() > 1
 	isReencode := old != nil && r.Reencode
@@ -49,42 +48,12 @@ func (f *finding) differenceOfTracks(old *media.Title) (string, error) {
 	return cmp.Or(old.Plan.Difference(f.plan), "its tracks"), nil
 }
 
-// followFiles looks for a title's other files, such as dubs, where they would be if they had moved with its source.
-// One that an operator added may have stayed where it was, and so may any if the row is to replace the title.
-func (r *Import) followFiles(ctx context.Context, f *finding, old *media.Title) error {
-	if f.same == nil || folderOf(f.same.Location) == folderOf(f.seen.Location) {
-		return nil
-	}
-	followed := map[uint8]bool{0: true}
-	for _, track := range old.Plan.Listed {
-		if followed[track.File] {
-			continue
-		}
-		followed[track.File] = true
-		file := &old.Plan.Files[track.File-1]
-		name, isBeside := strings.CutPrefix(file.Source.Location, folderOf(f.seen.Location))
-		if !isBeside || file.Source.Location == f.seen.Location {
-			continue
-		}
-		found, err := r.Sources.Recognize(ctx, &file.Source, folderOf(f.same.Location)+name, false)
-		if err == nil {
-			f.movedWith = append(f.movedWith, ledger.Relocation{ID: track.ID, To: found.Record})
-		} else if !file.Added && !r.Replace {
-			return fmt.Errorf("its %s is not at the new place (%w): put it there too, or make a new revision with --replace", track.Rendition, fromSources(err))
-		}
-	}
-	return nil
-}
-
 // probeAdded has the newest encoder plan the files that an operator added to a title, so that no track of a
 // re-encode needs an older one.
 func (r *Import) probeAdded(ctx context.Context, f *finding, old *media.Title) error {
 	for _, track := range revise.AddedFiles(old, f.plan) {
 		file := &old.Plan.Files[track.File-1].Source
-		location := file.Location
-		if at := slices.IndexFunc(f.movedWith, func(move ledger.Relocation) bool { return move.ID == track.ID }); at >= 0 {
-			location = f.movedWith[at].To.Location
-		}
+		location := f.moves.after(file).Location
 		probed, _, err := r.ProbeTracks(ctx, f.plan, location)
 		if err == nil && !bytes.Equal(probed.Source.Digest, file.Digest) {
 			err = fmt.Errorf("%s: %w", source.Redact(location), source.ErrChanged)
@@ -95,14 +64,6 @@ func (r *Import) probeAdded(ctx context.Context, f *finding, old *media.Title) e
 		f.added = append(f.added, probed)
 	}
 	return nil
-}
-
-// folderOf ends in a slash.
-func folderOf(location string) string {
-	if source.IsURL(location) {
-		location, _, _ = strings.Cut(location, "?")
-	}
-	return location[:strings.LastIndexByte(location, '/')+1]
 }
 
 // KindNames are the API's names of the kinds of track.

@@ -14,8 +14,9 @@ func AddedFiles(old *media.Title, probed *media.Plan) (tracks []media.Track) {
 		return nil
 	}
 	seen := map[*media.File]bool{}
-	for _, e := range listOf(old).tracks {
-		if e.isAdded() && !seen[e.file] {
+	was, found := listOf(old), listOfPlan(probed)
+	for _, e := range was.tracks {
+		if e.isAdded() && !seen[e.file] && !found.corrects(was.companion(e)) {
 			seen[e.file] = true
 			tracks = append(tracks, e.Track)
 		}

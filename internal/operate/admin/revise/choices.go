@@ -11,13 +11,13 @@ import (
 // An operator labels a track, or removes it, for what it is and not for its bytes. So those choices must outlast a
 // new probe that makes other bytes of it, as after a re-encode or a corrected subtitle file.
 //
-// A track is recognised by its origin: the name of its file beside the master, or its streams in the master.
+// A track is recognised by its origin: the path of its file from the master, or its streams in the master.
 // Streams can be compared only if the master is the same. Where a choice can't be kept, the import says so.
 
-// origin says where an import found a track. It is empty for video, and for a track that an operator added.
+// origin says where a track comes from. It is empty for video.
 func (l *list) origin(e entry) string {
 	if e.file != nil || l.isSidecar(e) {
-		return l.companion(e)
+		return l.companion(e).path
 	}
 	return streamsOf(l.recipeOf(e), e.InRecipe())
 }
@@ -104,23 +104,42 @@ func (r *replacement) keepRemovals() (notes []string) {
 // keepLabels gives the probe's tracks the labels that an operator had set on them.
 func (r *replacement) keepLabels() (notes []string) {
 	for _, old := range r.was.tracks {
-		if !old.Labelled || old.isAdded() {
+		staysAdded := old.isAdded() && !r.onDisk.corrects(r.was.companion(old))
+		if !old.Labelled || staysAdded {
 			continue
 		}
-		origin, inMaster := r.was.origin(old), r.was.isInMaster(old)
-		isComparable := r.sameMaster || !inMaster
-		at := slices.IndexFunc(r.found.tracks, func(e entry) bool {
-			hasItsOrigin := isComparable && r.found.origin(e) == origin
-			return hasItsOrigin || r.makesTheSame(old, e)
-		})
-		if at >= 0 {
+		if at := r.successor(old); at >= 0 {
 			r.found.label(at, labelsOf(old.Track))
-		} else if inMaster {
+		} else if r.was.isInMaster(old) {
 			notes = append(notes, fmt.Sprintf("The labels that were set on %s (%q) are not kept, since the master's tracks have changed. Set them again.",
 				old.Rendition, old.Name))
 		}
 	}
 	return notes
+}
+
+// successor finds the probe's track that takes over an old one's labels, or gives -1.
+//
+// After two dubs were swapped, one track has its content and another its origin. The labels follow the content,
+// unless their language is the origin's, and so came from the file's name.
+func (r *replacement) successor(old entry) int {
+	origin, content := r.was.origin(old), r.was.companion(old).content
+	hasItsContent := func(e entry) bool {
+		isItsFile := content != "" && r.found.companion(e).content == content
+		return isItsFile || r.makesTheSame(old, e)
+	}
+	byContent, byOrigin := slices.IndexFunc(r.found.tracks, hasItsContent), -1
+	if r.sameMaster || !r.was.isInMaster(old) {
+		byOrigin = slices.IndexFunc(r.found.tracks, func(e entry) bool { return r.found.origin(e) == origin })
+	}
+	if byOrigin < 0 {
+		return byContent
+	}
+	there := r.found.tracks[byOrigin]
+	if byContent < 0 || hasItsContent(there) || there.Language == old.Language {
+		return byOrigin
+	}
+	return byContent
 }
 
 // label puts an operator's labels on a track, and on the other track of its mix.

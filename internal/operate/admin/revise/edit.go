@@ -148,8 +148,8 @@ func Remove(old *media.Title, r media.Rendition) (_ media.Plan, removed []media.
 	l.base.Unwanted = slices.Clone(l.base.Unwanted)
 	for _, e := range l.tracks[from:to] {
 		removed = append(removed, e.Rendition)
-		if companion := l.companion(e); companion != "" {
-			l.base.Unwanted = append(l.base.Unwanted, companion)
+		if c := l.companion(e); c != (companion{}) {
+			l.base.Unwanted = append(l.base.Unwanted, c.asUnwanted())
 		}
 	}
 	l.tracks = slices.Delete(l.tracks, from, to)

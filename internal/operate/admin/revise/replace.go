@@ -24,25 +24,15 @@ type Evidence struct {
 	Added []media.Plan
 }
 
-// Wanted drops from a probe's plan the companion files that an operator has removed from the title.
-func Wanted(old *media.Title, probed media.Plan) media.Plan {
-	if len(old.Plan.Unwanted) == 0 {
-		return probed
-	}
-	l := listOfPlan(&probed)
-	l.base.Unwanted = old.Plan.Unwanted
-	l.leaveOut(func(e entry) bool { return slices.Contains(old.Plan.Unwanted, l.companion(e)) })
-	return l.plan()
-}
-
 // Replace lists the tracks that a new probe gives a title. The notes name what it could not keep.
 //
 // A file whose content is unchanged keeps its tracks as they were, even if a newer encoder would make others. So do
 // the files that an operator added, as long as the film keeps its length.
 func Replace(old *media.Title, probed media.Plan, known Evidence) (_ media.Plan, notes []string, _ error) {
+	onDisk := listOfPlan(&probed)
 	probed = Wanted(old, probed)
 	was, found := listOf(old), listOfPlan(&probed)
-	r := replacement{was: was, found: found, next: &list{base: probed}, sameMaster: known.SameMaster}
+	r := replacement{was: was, found: found, onDisk: onDisk, next: &list{base: probed}, sameMaster: known.SameMaster}
 	r.keepsNames = !known.Reencode && sameGrid(&old.Plan, &probed)
 	had, asked := recipe.OptionsOf(&old.Plan), recipe.OptionsOf(&probed)
 	sameOrders := had.Profile == asked.Profile && had.Preparation == asked.Preparation
@@ -88,6 +78,7 @@ func sameGrid(a, b *media.Plan) bool {
 // replacement builds the next list from the one that the title has, and the one that a probe found.
 type replacement struct {
 	was, found, next *list
+	onDisk           *list // found, with the tracks that are not wanted
 	sameMaster       bool
 	keepsNames       bool
 	keepsFiles       bool // further files are trimmed and encoded as before
@@ -134,15 +125,17 @@ func (r *replacement) makesTheSame(old, found entry) bool {
 	if found.Rendition.Kind() == media.Video && old.Rendition != found.Rendition {
 		return false
 	}
-	taken := slices.ContainsFunc(r.next.tracks, func(e entry) bool { return e.ID == old.ID })
-	return !taken && r.was.base.BuildOf(&old.Track) == r.found.base.BuildOf(&found.Track)
+	return !r.isTaken(old.ID) && r.was.base.BuildOf(&old.Track) == r.found.base.BuildOf(&found.Track)
 }
 
 // takeCompanion lists the tracks of a file that the probe found beside the master, such as a dub.
 func (r *replacement) takeCompanion(file *media.File) {
 	var kept *media.File
 	for _, e := range r.was.tracks {
-		if !r.keepsNames || !r.keepsFiles || e.file == nil || e.isAdded() || !sameFile(&e.file.Source, &file.Source) {
+		if !r.keepsNames || !r.keepsFiles || e.file == nil || e.isAdded() {
+			continue
+		}
+		if !r.isUnchanged(&e.file.Source, &file.Source) || r.isTaken(e.ID) {
 			continue
 		}
 		if kept == nil {
@@ -157,9 +150,13 @@ func (r *replacement) takeCompanion(file *media.File) {
 	}
 }
 
-// sameFile also compares names, since a file's name gives its tracks their labels.
-func sameFile(a, b *media.Source) bool {
-	return bytes.Equal(a.Digest, b.Digest) && fileName(a) == fileName(b)
+// isUnchanged also compares paths, since a file's name and folder give its tracks their labels.
+func (r *replacement) isUnchanged(old, found *media.Source) bool {
+	return bytes.Equal(old.Digest, found.Digest) && source.FromMaster(r.was.master(), old.Location) == source.FromMaster(r.found.master(), found.Location)
+}
+
+func (r *replacement) isTaken(name media.TitleID) bool {
+	return slices.ContainsFunc(r.next.tracks, func(e entry) bool { return e.ID == name })
 }
 
 func fileName(s *media.Source) string { return path.Base(source.Redact(s.Location)) }
@@ -168,7 +165,7 @@ func fileName(s *media.Source) string { return path.Base(source.Redact(s.Locatio
 func (r *replacement) keepAdded(fit bool) (notes []string) {
 	for _, e := range r.was.tracks {
 		switch {
-		case !e.isAdded():
+		case !e.isAdded(), r.onDisk.corrects(r.was.companion(e)):
 			continue
 		case !fit:
 			notes = append(notes, fmt.Sprintf("Track %s, which was added from %q, is left out: the film's length has changed. Add it again if it still fits.",
@@ -240,16 +237,4 @@ func (l *list) isSidecar(e entry) bool {
 	}
 	r := l.recipeOf(e)
 	return r != nil && r.FromSidecar(&e.Track)
-}
-
-// companion tells apart the tracks that an import finds in files beside the master. It is empty for any other.
-func (l *list) companion(e entry) string {
-	switch {
-	case l.isSidecar(e):
-		subtitles := l.recipeOf(e).Subtitles[e.InRecipe().Number()]
-		return subtitles.Sidecar + "#" + subtitles.Part
-	case e.file != nil && !e.isAdded() && e.Rendition.Kind() != media.Video:
-		return fileName(&e.file.Source) + "#" + e.InRecipe().String()
-	}
-	return ""
 }

@@ -1,0 +1,90 @@
+package ledger
+
+import (
+	"bytes"
+	"errors"
+
+	"github.com/wick-cluster/wick/internal/cluster/member"
+	"github.com/wick-cluster/wick/internal/ledger/merge"
+	"github.com/wick-cluster/wick/internal/media"
+)
+
+// A deletion drops a revision's plan, but leaves its files in the operator's folder. An import of that folder must
+// still know them under any name, or the film would play again. So from cluster version 7 the ledger keeps the ids
+// of a deleted revision's files, and they travel with the title's restrictions.
+
+// TitleFiles says which files one title has, and had.
+type TitleFiles struct {
+	ID        media.TitleID
+	Revisions []*media.Title // the living ones, from the newest back
+	Live      *media.Title   // the one that is not staged, or nil
+	Deleted   []media.FileID // of deleted revisions
+	// DeletedTracks is all that is left of revisions that were deleted before version 7. It is set only if Deleted is not.
+	DeletedTracks []media.TitleID
+}
+
+// FilesOf reads past the cache of titles.
+func (l *Ledger) FilesOf(id media.TitleID) (TitleFiles, error) {
+	files := TitleFiles{ID: id.Base()}
+	livingErr := eachLiving(l.db, id, func(revision *media.Title) bool {
+		files.Revisions = append(files.Revisions, revision)
+		isNewestAndLive := revision.Held == "" && !revision.Replaced
+		if isNewestAndLive || revision.Held == revision.Content() {
+			files.Live = revision
+		}
+		return true
+	})
+	var err error
+	files.Deleted, err = deletedFilesOf(l.db, id)
+	if err := errors.Join(livingErr, err); err != nil || len(files.Deleted) > 0 {
+		return files, err
+	}
+	stones, err := storedTombstones(l.db, id)
+	for _, stone := range stones {
+		files.DeletedTracks = append(files.DeletedTracks, stone.Tracks...)
+	}
+	return files, err
+}
+
+// TitlesWithFiles lists the titles that have a file or may have had one, some perhaps twice.
+func (l *Ledger) TitlesWithFiles() (ids []media.TitleID, _ error) {
+	var shape []byte // most stand-ins have the same
+	hasFiles := false
+	livingErr := each(l.db, []byte{spaceTitle}, []byte{spaceTitle + 1}, func(key, value []byte) (bool, error) {
+		stored, err := parseTitle(value)
+		if err == nil && !bytes.Equal(stored.shape, shape) {
+			var plan media.Plan
+			plan, err = parsePlan(stored.shape, stored.frames)
+			shape, hasFiles = bytes.Clone(stored.shape), len(plan.Sources()) > 0
+		}
+		if hasFiles {
+			ids = append(ids, media.TitleID(key[1:]).Base())
+		}
+		return true, err
+	})
+	deletedErr := each(l.db, []byte{spaceTombstones}, []byte{spaceTombstones + 1}, func(key, _ []byte) (bool, error) {
+		ids = append(ids, media.TitleID(key[1:]))
+		return true, nil
+	})
+	return ids, errors.Join(livingErr, deletedErr)
+}
+
+func deletedFilesOf(db reader, id media.TitleID) ([]media.FileID, error) {
+	files, _, err := lookup(db, idKey(spaceFiles, id.Base()), decodeAs[[]media.FileID])
+	return files, err
+}
+
+func (d *catalogTxn) addDeletedFiles(id media.TitleID, files []media.FileID) error {
+	if len(files) == 0 || d.version < member.Version7 {
+		return nil
+	}
+	known, err := deletedFilesOf(d, id)
+	if err != nil {
+		return err
+	}
+	if all := merge.JoinFiles(known, files); len(all) > len(known) {
+		d.set(idKey(spaceFiles, id.Base()), must(encoding.Marshal(all)))
+		d.change.Titles = append(d.change.Titles, id)
+	}
+	return nil
+}

@@ -1,0 +1,387 @@
+package admin
+
+import (
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"net/http"
+	"path"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/wick-cluster/wick/internal/encode/source"
+	"github.com/wick-cluster/wick/internal/ledger"
+	"github.com/wick-cluster/wick/internal/ledger/merge"
+	"github.com/wick-cluster/wick/internal/media"
+	"github.com/wick-cluster/wick/internal/operate/api"
+)
+
+func sourceRow(id, location string) string { return "id,source\n" + id + "," + location + "\n" }
+
+// restrictions each keep a title's film from playing in clear.
+var restrictions = map[string]func(s *shelf, id, location string){
+	"withdrawn": func(s *shelf, id, _ string) { require.NoError(s.t, s.client.Withdraw(s.t.Context(), []string{id})) },
+	"deleted":   func(s *shelf, id, _ string) { require.NoError(s.t, s.client.Delete(s.t.Context(), []string{id})) },
+	"embargoed": func(s *shelf, id, location string) {
+		s.must(api.Catalog{}, "id,source,available_from\n"+id+","+location+",2999-01-01\n")
+	},
+	"protected": func(s *shelf, id, location string) { s.must(api.Catalog{Protect: &firstKey}, sourceRow(id, location)) },
+}
+
+// delivery is one film of a random library. Its folder and its name are its alone.
+type delivery struct {
+	id, folder, name string
+	content          string            // of its live master
+	dubs             map[string]string // the content that each language must play
+	removed          []string          // languages
+	restriction      string
+	isStaged         bool
+}
+
+func (d *delivery) master() string { return d.folder + d.name + ".mp4" }
+
+// librarian makes an operator's moves, renames and corrections at random.
+type librarian struct {
+	*shelf
+	*rand.Rand
+	root  string
+	films []*delivery
+	words int
+}
+
+func pick[T any](l *librarian, from []T) T { return from[l.IntN(len(from))] }
+
+func (l *librarian) word() string {
+	l.words++
+	return fmt.Sprintf("w%03d", l.words)
+}
+
+func (l *librarian) deliver() {
+	d := &delivery{folder: l.root + "films/" + l.word() + "/", name: l.word(), content: l.word(), dubs: map[string]string{}}
+	l.files[d.master()], l.films = d.content, append(l.films, d)
+	layout := l.IntN(3)
+	for _, language := range []string{"de", "fr"} {
+		d.dubs[language] = l.word()
+		l.files[dubPlaces(d.master(), language)[layout]] = d.dubs[language]
+	}
+	d.id = path.Base(d.folder) + "-" + d.name
+	if l.IntN(2) == 0 {
+		d.id = "cms-" + l.word()
+		l.must(api.Catalog{}, sourceRow(d.id, d.master()))
+	}
+	l.must(api.Catalog{SkipBad: true}, l.scan(l.root+"films/"))
+}
+
+func (l *librarian) dubAt(d *delivery, language string) string {
+	places := dubPlaces(d.master(), language)
+	return places[max(0, slices.IndexFunc(places, func(place string) bool { return l.files[place] != "" }))]
+}
+
+func (l *librarian) replace(d *delivery) {
+	l.must(api.Catalog{Replace: true, Reencode: l.IntN(4) == 0}, sourceRow(d.id, d.master()))
+}
+
+// copyAway gives a film's files another folder or another name, and leaves the old ones.
+func (l *librarian) copyAway(d *delivery) (old []string) {
+	part, next := &d.name, l.word()
+	if l.IntN(2) == 0 {
+		part, next = &d.folder, l.root+"films/"+next+"/"
+	}
+	old, *part = l.copyAll(*part, next), next
+	return old
+}
+
+// anyTimeSteps are for any film, and revisingSteps for one that is neither deleted nor staged.
+var anyTimeSteps = map[string]func(*librarian, *delivery){
+	"rename": func(l *librarian, d *delivery) { l.erase(l.copyAway(d)) },
+	"copy": func(l *librarian, d *delivery) {
+		spare := l.root + "films/" + l.word() + ".mp4"
+		l.files[spare] = d.content
+		l.importFolder()
+		l.erase([]string{spare})
+	},
+	"move": func(l *librarian, d *delivery) {
+		old := l.copyAway(d)
+		l.must(api.Catalog{SkipBad: d.restriction == "deleted"}, sourceRow(d.id, d.master()))
+		l.erase(old)
+	},
+}
+
+var revisingSteps = map[string]func(*librarian, *delivery){
+	"restrict": func(l *librarian, d *delivery) {
+		d.restriction = pick(l, slices.Sorted(maps.Keys(restrictions)))
+		restrictions[d.restriction](l.shelf, d.id, d.master())
+	},
+	"stage": func(l *librarian, d *delivery) {
+		corrected := d.folder + l.word() + ".mp4"
+		l.files[corrected], d.isStaged = l.word(), true
+		l.must(api.Catalog{Stage: true}, sourceRow(d.id, corrected))
+	},
+	"move with a new sidecar": func(l *librarian, d *delivery) {
+		old := l.copyAway(d)
+		l.files[source.Beside(d.master(), ".en.srt")] = l.word()
+		l.replace(d)
+		l.erase(old)
+	},
+	"move with a new master": func(l *librarian, d *delivery) {
+		old := l.copyAway(d)
+		d.content = l.word()
+		l.files[d.master()] = d.content
+		l.replace(d)
+		l.erase(old)
+	},
+	"swap dubs": func(l *librarian, d *delivery) {
+		if d.dubs["de"] != "" && d.dubs["fr"] != "" {
+			d.dubs["de"], d.dubs["fr"] = d.dubs["fr"], d.dubs["de"]
+			l.files[l.dubAt(d, "de")], l.files[l.dubAt(d, "fr")] = d.dubs["de"], d.dubs["fr"]
+			l.replace(d)
+		}
+	},
+	"add a dub": func(l *librarian, d *delivery) {
+		if d.dubs["es"] == "" && !slices.Contains(d.removed, "es") {
+			d.dubs["es"] = l.word()
+			l.files[l.dubAt(d, "es")] = d.dubs["es"]
+			_, err := l.client.AddTrack(l.t.Context(), d.id, api.NewTrack{Source: l.dubAt(d, "es"), TrackLabels: api.TrackLabels{Language: new("es")}})
+			require.NoError(l.t, err)
+		}
+	},
+	"correct a dub": withADub(func(l *librarian, d *delivery, language string) {
+		d.dubs[language] = l.word()
+		l.files[l.dubAt(d, language)] = d.dubs[language]
+	}),
+	"move a dub": withADub(func(l *librarian, d *delivery, language string) {
+		delete(l.files, l.dubAt(d, language))
+		l.files[pick(l, dubPlaces(d.master(), language))] = d.dubs[language]
+	}),
+	"label a dub": withADub(func(l *librarian, d *delivery, language string) {
+		_, err := l.client.SetTrack(l.t.Context(), d.id, language, api.TrackLabels{Default: new(true)})
+		require.NoError(l.t, err)
+	}),
+	"remove a dub": withADub(func(l *librarian, d *delivery, language string) {
+		_, err := l.client.RemoveTrack(l.t.Context(), d.id, language)
+		require.NoError(l.t, err)
+		delete(l.files, l.dubAt(d, language))
+		l.files[pick(l, dubPlaces(d.master(), language))] = d.dubs[language]
+		delete(d.dubs, language)
+		d.removed = append(d.removed, language)
+	}),
+}
+
+func withADub(change func(l *librarian, d *delivery, language string)) func(*librarian, *delivery) {
+	return func(l *librarian, d *delivery) {
+		if len(d.dubs) > 0 {
+			change(l, d, pick(l, slices.Sorted(maps.Keys(d.dubs))))
+			l.replace(d)
+		}
+	}
+}
+
+func (l *librarian) importFolder() {
+	how := pick(l, []api.Catalog{{}, {Defaults: true}, {Replace: true}})
+	how.SkipBad = true
+	result := l.must(how, l.scan(l.root+pick(l, []string{"", "films/"})))
+	require.Zero(l.t, result.Added+result.Replaced)
+}
+
+func (l *librarian) check() {
+	unrestricted, existing := map[string]string{}, slices.Collect(maps.Values(l.files))
+	for _, d := range l.films {
+		if d.restriction == "" {
+			unrestricted[d.id] = d.content
+		}
+		title := l.filesOf(d.id)
+		for _, revision := range title.Revisions {
+			for _, file := range revision.Plan.Sources() {
+				if slices.Contains(existing, string(file.Digest)) || revision == title.Live {
+					require.Equal(l.t, string(file.Digest), l.files[file.Location], "%s has %s", revision.ID, file.Location)
+				}
+			}
+		}
+		if d.restriction == "deleted" {
+			continue
+		}
+		dubs := map[string]string{}
+		for _, track := range title.Live.Plan.Listed {
+			own := title.Live.Plan.OfFile(track.File)
+			require.NoError(l.t, l.CheckSidecars(l.t.Context(), &media.Title{Plan: *own}, nil))
+			if track.Rendition.Kind() == media.Audio {
+				dubs[track.Language] += string(own.Source.Digest)
+			}
+		}
+		require.Equal(l.t, d.dubs, dubs, d.id)
+	}
+	require.Equal(l.t, unrestricted, l.onAir())
+}
+
+func TestAFileKeepsItsIdentityThroughRandomChanges(t *testing.T) {
+	for seed := range uint64(60) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			l := &librarian{shelf: newShelf(t, map[string]string{}), Rand: rand.New(rand.NewPCG(seed, 0)), root: []string{"/library/", "s3://masters/"}[seed%2]}
+			for step := range 30 {
+				if step%10 == 0 {
+					l.deliver()
+				}
+				d, steps := pick(l, l.films), maps.Clone(anyTimeSteps)
+				if d.restriction != "deleted" && !d.isStaged {
+					maps.Copy(steps, revisingSteps)
+				}
+				name := pick(l, slices.Sorted(maps.Keys(steps)))
+				t.Log(d.id, name)
+				steps[name](l, d)
+				if name != "rename" { // which wick has not heard of yet
+					l.check()
+				}
+				l.importFolder()
+				l.check()
+			}
+		})
+	}
+}
+
+func TestAListingAirsNoRestrictedFilm(t *testing.T) {
+	const master = "/library/new/Harbour.mp4"
+	for mistake, listing := range map[string]func(s *shelf) string{
+		"a renamed folder": func(s *shelf) string { s.rename("/new/", "/films/"); return s.scan("/library/") },
+		"a new export":     func(s *shelf) string { s.files[master] = "regraded"; return s.scan("/library/") },
+		"an edited scan": func(s *shelf) string {
+			s.rename("/new/", "/films/")
+			return strings.Replace(s.scan("/library/"), ",Harbour,", ",The Harbour,", 1)
+		},
+		"another title's name": func(s *shelf) string { s.rename(master, "/library/open.mp4"); return s.scan("/library/") },
+	} {
+		for restriction, restrict := range restrictions {
+			s := newShelf(t, map[string]string{master: "harbour", "/library/open.mp4": "open"})
+			s.must(api.Catalog{}, sourceRow("cms-1", master)+"open,/library/open.mp4\n")
+			restrict(s, "cms-1", master)
+			result := s.must(api.Catalog{Replace: true, Undelete: true}, listing(s))
+			assert.Equal(t, map[string]string{"open": "open"}, s.onAir(), "%s, %s", restriction, mistake)
+			assert.Contains(t, strings.Join(result.Notes, ""), "cms-1", "%s, %s", restriction, mistake)
+		}
+	}
+}
+
+func TestADeletedFilmIsKnownAfterTheLedgerWasLost(t *testing.T) {
+	lost := newShelf(t, map[string]string{"/library/a.mp4": "film"})
+	lost.must(api.Catalog{}, lost.scan("/library/"))
+	restrictions["deleted"](lost, "a", "")
+	s := newShelf(t, map[string]string{"/library/b.mp4": "film"})
+	s.returnsWith(t, lost.takeNote(t))
+	assert.Zero(t, s.must(api.Catalog{}, s.scan("/library/")).Added)
+	assert.Equal(t, 1, s.must(api.Catalog{}, sourceRow("chosen", "/library/b.mp4")).Added)
+}
+
+func TestAFilmThatAnEarlierReleaseDeletedIsKnownByItsTracks(t *testing.T) {
+	earlier := newShelf(t, map[string]string{"/library/a.mp4": "film"})
+	earlier.must(api.Catalog{}, earlier.scan("/library/"))
+	film := earlier.filesOf("a").Live
+	stones := []merge.Tombstone{{Content: film.Content(), ID: film.ID, Tracks: film.Names()}}
+
+	s := newShelf(t, map[string]string{"/library/b.mp4": "film", "/library/c.mp4": "other"})
+	_, err := s.Commit(t.Context(), ledger.Command{Merge: &merge.State{Titles: []merge.Title{{ID: "a", Tombstones: stones}}}})
+	require.NoError(t, err)
+	s.must(api.Catalog{}, s.scan("/library/"))
+	assert.Equal(t, map[string]string{"c": "other"}, s.onAir())
+}
+
+func TestAnEarlierMasterInTheFolderIsPassedOver(t *testing.T) {
+	for _, corrected := range []string{"/library/a.mkv", "/library/a v2.mp4", "/incoming/a.mkv"} {
+		s := newShelf(t, map[string]string{"/library/a.mp4": "first"})
+		s.must(api.Catalog{}, s.scan("/library/"))
+		s.files[corrected] = "second"
+		s.must(api.Catalog{Replace: true}, sourceRow("a", corrected))
+		for range 2 {
+			for _, how := range []api.Catalog{{}, {Replace: true}} {
+				s.must(how, s.scan("/library/"))
+				require.Equal(t, map[string]string{"a": "second"}, s.onAir(), corrected)
+			}
+			require.NoError(t, s.client.Delete(t.Context(), []string{"a~1"}))
+		}
+	}
+}
+
+func TestAListingThatRestrictsAnotherTitlesFileIsRefused(t *testing.T) {
+	s := newShelf(t, map[string]string{"/library/a.mp4": "film"})
+	s.must(api.Catalog{}, sourceRow("cms-1", "/library/a.mp4"))
+	_, err := s.try(api.Catalog{Protect: &firstKey}, s.scan("/library/"))
+	requireRefusal(t, err, http.StatusConflict, "cms-1")
+	_, err = s.try(api.Catalog{}, "id,name,source,available_from\na,a,/library/a.mp4,2999-01-01\n")
+	requireRefusal(t, err, http.StatusConflict, "cms-1")
+}
+
+func TestAStartMovesASourceOnlyIfThatIsGone(t *testing.T) {
+	s := newShelf(t, map[string]string{"/old/a.mp4": "film", "/new/a.mp4": "film"})
+	start := func() api.ImportResult { return s.must(api.Catalog{Defaults: true}, sourceRow("a", "/old/a.mp4")) }
+	start()
+	s.must(api.Catalog{}, sourceRow("a", "/new/a.mp4"))
+	assert.Equal(t, []string{"a"}, start().DifferingIDs)
+	assert.Equal(t, "/new/a.mp4", s.mustTitle(t, "a").Source)
+	delete(s.files, "/new/a.mp4")
+	assert.Equal(t, 1, start().Updated)
+	assert.Equal(t, "/old/a.mp4", s.mustTitle(t, "a").Source)
+}
+
+func TestAMoveThatLeavesATrackBehindIsRefused(t *testing.T) {
+	for _, lacking := range []string{"b.en.srt", "b.de.wav"} {
+		s := newShelf(t, map[string]string{"/library/a.mp4": "film", "/library/a.de.wav": "dub"})
+		s.must(api.Catalog{}, sourceRow("film", "/library/a.mp4"))
+		s.files["/library/a.en.srt"] = "late"
+		s.must(api.Catalog{Replace: true}, sourceRow("film", "/library/a.mp4"))
+		s.rename("/a.", "/b.")
+		delete(s.files, "/library/"+lacking)
+		_, err := s.try(api.Catalog{}, sourceRow("film", "/library/b.mp4"))
+		requireRefusal(t, err, http.StatusBadRequest, "not at the new place")
+	}
+}
+
+func TestTheLiveRevisionStaysWithItsSubtitles(t *testing.T) {
+	s := newShelf(t, map[string]string{"/old/a.mp4": "film", "/old/a.en.srt": "text", "/new/a.mp4": "film"})
+	s.must(api.Catalog{}, sourceRow("a", "/old/a.mp4"))
+	for range 2 {
+		s.must(api.Catalog{Stage: true}, sourceRow("a", "/new/a.mp4"))
+		require.NoError(t, s.CheckSidecars(t.Context(), s.filesOf("a").Live, nil))
+	}
+}
+
+func TestTheStatusNamesDoublesOfARestrictedTitle(t *testing.T) {
+	for restriction, restrict := range restrictions {
+		s := newShelf(t, map[string]string{"/library/a.mp4": "film", "/library/a copy.mp4": "film"})
+		attention := func() string {
+			cluster, err := s.client.Health(t.Context())
+			require.NoError(t, err)
+			return strings.Join(cluster.Attention, "\n")
+		}
+		s.must(api.Catalog{}, s.scan("/library/"))
+		s.must(api.Catalog{}, sourceRow("chosen", "/library/a.mp4"))
+		assert.NotContains(t, attention(), "a-copy")
+		restrict(s, "a", "/library/a.mp4")
+		assert.Contains(t, attention(), ": a-copy (of a).", restriction)
+		restrict(s, "a-copy", "/library/a copy.mp4")
+		assert.NotContains(t, attention(), "a-copy", restriction)
+	}
+}
+
+func TestIgnoredColumnsAreNamedBeforeAnyFileIsRead(t *testing.T) {
+	var reports []api.ImportProgress
+	_, err := newFollower(t).client.Import(t.Context(), api.Catalog{CSV: []byte("id,source,genre\na,/library/a.txt,\n")},
+		func(p api.ImportProgress) { reports = append(reports, p) })
+	requireRefusal(t, err, http.StatusBadRequest, "not media")
+	assert.Zero(t, reports[0].Probed)
+	assert.Contains(t, reports[0].IgnoredColumns, `"genre"`)
+}
+
+func TestATrackThatIsAddedDuringAnImportOvertakesOnlyAMove(t *testing.T) {
+	for location, overtaken := range map[string][]string{"/old/a.mp4": nil, "/new/a.mp4": {"a"}} {
+		s := newShelf(t, map[string]string{"/old/a.mp4": "film", "/new/a.mp4": "film", "/b.mp4": "other", "/late.srt": "text"})
+		s.must(api.Catalog{}, sourceRow("a", "/old/a.mp4"))
+		s.onProbe.Store(new(func() {
+			_, err := s.client.AddTrack(t.Context(), "a", api.NewTrack{Source: "/late.srt", TrackLabels: api.TrackLabels{Language: new("es")}})
+			assert.NoError(t, err)
+		}))
+		result := s.must(api.Catalog{}, sourceRow("a", location)+"b,/b.mp4\n")
+		assert.Equal(t, overtaken, result.Overtaken, location)
+	}
+}

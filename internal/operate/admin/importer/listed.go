@@ -1,0 +1,193 @@
+package importer
+
+import (
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/wick-cluster/wick/internal/encode/source"
+	"github.com/wick-cluster/wick/internal/ledger"
+	"github.com/wick-cluster/wick/internal/media"
+	"github.com/wick-cluster/wick/internal/operate/admin/owners"
+	"github.com/wick-cluster/wick/internal/operate/api"
+)
+
+// Nobody chose the id of a listed row: it comes from the file's path. If a title has or had that file, by its place
+// or by its content, the row makes neither a title nor a revision, and is passed over. Otherwise a renamed folder
+// would put every withdrawn, deleted, embargoed, protected or staged film in it on air.
+//
+// All that such a row may do is to show where a file has gone that a title is missing.
+
+// passedOver says whose file a listed row has.
+type passedOver struct {
+	owner owners.Owner
+	moves moves
+}
+
+// claimants gives the titles for whose sake a row is passed over. Before a probe, it knows only the file's place.
+func (r *Import) claimants(f *finding, state *ledger.TitleState) (all []owners.Owner, err error) {
+	if !f.Listed || f.same != nil {
+		return nil, nil
+	}
+	file := media.PlaceID(f.location)
+	if f.plan == nil {
+		all, err = r.Owners.At(f.location)
+	} else {
+		file = f.plan.Source.FileID()
+		all, err = r.Owners.Of(f.plan)
+	}
+	if err != nil {
+		return nil, ownError{err}
+	}
+	title, edit := media.Title{Availability: state.Availability}, r.editOf(f.Row)
+	edit.Apply(&title)
+	wasItsOwn := slices.ContainsFunc(all, func(o owners.Owner) bool { return o.ID == f.ID && o.Had(file.SameContent) })
+	claims := func(o owners.Owner) bool {
+		switch {
+		case o.ID == f.ID: // a folder that still holds an earlier master does not bring that back
+			return f.masterIsElsewhere() && o.Had(file.SameContent)
+		case f.isNew: // copies that arrive together each get a title, whichever is read first
+			return !r.fresh[o.ID] || o.IsDown()
+		case wasItsOwn && len(o.Revisions) == 0: // or two deleted copies would each bar the other
+			return false
+		}
+		return o.Bars(file, title.Availability, time.Now()) // the operator has asked to replace or undelete this id
+	}
+	return slices.DeleteFunc(all, func(o owners.Owner) bool { return !claims(o) }), nil
+}
+
+// masterIsElsewhere reports whether the row's title has another file for its master, at another place.
+func (f *finding) masterIsElsewhere() bool {
+	return f.seen != nil && f.same == nil && f.seen.Location != f.location
+}
+
+// passOver sets the finding's passed, if its file is claimed.
+func (r *Import) passOver(ctx context.Context, f *finding, state *ledger.TitleState) error {
+	claimants, err := r.claimants(f, state)
+	if len(claimants) == 0 {
+		return err
+	}
+	if f.plan == nil { // another title's lost file may have been renamed to this place, which only a probe would show
+		if at := slices.IndexFunc(claimants, func(o owners.Owner) bool { return r.stillHas(ctx, o, f.location) }); at >= 0 {
+			f.passed = &passedOver{owner: claimants[at]}
+		}
+		return nil
+	}
+	f.passed = &passedOver{owner: claimants[0]}
+	return r.adopt(ctx, f, f.plan.Source, claimants)
+}
+
+func (r *Import) stillHas(ctx context.Context, owner owners.Owner, location string) bool {
+	return slices.ContainsFunc(filesOf(owner.Revisions), func(file knownFile) bool {
+		return file.Location == location && !r.isGone(ctx, file.Source)
+	})
+}
+
+// adopt gives a file to the revisions that have lost a master with its content. If several copies of a film are
+// lost, the file stands for the one whose path ended most alike, since each may have its own subtitles.
+func (r *Import) adopt(ctx context.Context, f *finding, file *media.Source, claimants []owners.Owner) error {
+	type loser struct {
+		owner    owners.Owner
+		revision *media.Title
+		location string
+	}
+	var losers []loser
+	for _, owner := range claimants {
+		for _, known := range filesOf(owner.Revisions) {
+			if known.isMaster() && known.SameContent(file) && r.isGone(ctx, known.Source) {
+				losers = append(losers, loser{owner, known.revision, known.Location})
+				break
+			}
+		}
+	}
+	slices.SortStableFunc(losers, func(a, b loser) int {
+		return cmp.Compare(commonEnd(b.location, f.location), commonEnd(a.location, f.location))
+	})
+	for _, l := range losers {
+		if l.location != losers[0].location {
+			continue
+		}
+		found, err := r.moveTo(ctx, f, file, l.revision, l.owner.Revisions)
+		if err != nil {
+			return fmt.Errorf("it is the file that title %s has lost, but %w, in a row with that id", l.owner.ID, err)
+		}
+		f.passed.owner, f.passed.moves = l.owner, append(f.passed.moves, found...)
+	}
+	return nil
+}
+
+func (r *Import) moveTo(ctx context.Context, f *finding, file *media.Source, revision *media.Title, living []*media.Title) (moves, error) {
+	if revision.Plan.Undigested() { // only samples have matched, so it must not get this file's digest
+		there, err := r.Sources.Recognize(ctx, revision.Plan.Source, f.location, false)
+		if err != nil {
+			return nil, fromSources(err)
+		}
+		file = &there.Record
+	}
+	if err := r.checkSidecars(ctx, revision, file); err != nil {
+		return nil, err
+	}
+	return search{Import: r, base: revision, location: f.location, same: file, probed: f.plan}.findMoves(ctx, living)
+}
+
+func commonEnd(a, b string) (n int) {
+	for n < min(len(a), len(b)) && a[len(a)-1-n] == b[len(b)-1-n] {
+		n++
+	}
+	return n
+}
+
+// notePassed adds a row that is passed over to a change. The row is bad if it asks for a restriction, which nobody would get.
+func (r *Import) notePassed(c *change, f *finding) error {
+	owner, file := f.passed.owner, source.Redact(f.location)
+	if live := owner.Live; live != nil && !live.Withdrawn {
+		wanted, edit := *live, r.editOf(f.Row)
+		edit.Apply(&wanted)
+		wanted.Protection = cmp.Or(live.Protection, wanted.Protection)
+		if Loosening(owner.ID, wanted.Availability, live.Availability) != "" && f.isMasterOf(live) {
+			return fmt.Errorf("%q is the file of title %s: to give that dates or keys, name it by its own id", file, owner.ID)
+		}
+	}
+	note := fmt.Sprintf("%q is passed over: it is a file of title %s.", file, owner.ID)
+	switch {
+	case len(f.passed.moves) > 0:
+		note = fmt.Sprintf("Title %s has moved to %q, and keeps its id.", owner.ID, file)
+		c.found = append(c.found, f.passed.moves...)
+		c.Updated++
+		if r.DryRun {
+			c.Changes = append(c.Changes, api.Change{ID: string(owner.ID), Outcome: api.Updated})
+		}
+	case len(owner.Revisions) == 0:
+		note = fmt.Sprintf("%q is passed over: it was a file of title %s, which was deleted.", file, owner.ID)
+	case owner.Live != nil && owner.Live.Plan.Source != nil && owner.Live.Plan.Source.Location == f.location:
+		c.Unchanged++
+	}
+	c.Notes = append(c.Notes, note)
+	return nil
+}
+
+func (f *finding) isMasterOf(revision *media.Title) bool {
+	master := revision.Plan.Source
+	if master == nil {
+		return false
+	}
+	hasItsContent := f.plan != nil && f.plan.Source.SameContent(master)
+	return hasItsContent || master.Location == f.location
+}
+
+// commitFound records where lost files were found. That is no decision, so it has no place, and makes no other
+// request stale. It undoes none either, since each move names the record that it replaces.
+func (r *Import) commitFound(ctx context.Context, c *change) error {
+	if len(c.found) == 0 || r.DryRun {
+		return nil
+	}
+	subject := sha256.New() // as in subjectOf: a repeat of the request may find the files in other groups
+	for _, move := range c.found {
+		fmt.Fprintln(subject, move.ID, move.To.Location)
+	}
+	_, err := r.Commit(ctx, ledger.Command{Relocate: c.found, Once: subject.Sum(nil)})
+	return err
+}

@@ -1,0 +1,71 @@
+package importer
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/wick-cluster/wick/internal/encode/source"
+	"github.com/wick-cluster/wick/internal/encode/source/renew"
+	"github.com/wick-cluster/wick/internal/ledger"
+	"github.com/wick-cluster/wick/internal/media"
+	"github.com/wick-cluster/wick/internal/operate/admin/owners"
+)
+
+// recognize finds out which of its title's masters a row has, and gives the revision to compare the row with. That
+// is the newest, unless that is staged and the row has the live one's master. A listed row with an earlier master is
+// passed over.
+func (r *Import) recognize(ctx context.Context, f *finding, newest *media.Title, files ledger.TitleFiles) (*media.Title, error) {
+	if err := r.compareMaster(ctx, f, newest); err != nil || f.same != nil {
+		return newest, err
+	}
+	if live := files.Live; live != nil && live.Plan.Source != nil && !live.Plan.Source.SameRecord(f.seen) && !r.onlyProfile {
+		asLive := *f
+		if err := r.compareMaster(ctx, &asLive, live); err != nil || asLive.same != nil {
+			*f = asLive
+			return live, err
+		}
+	}
+	if !f.Listed || !f.masterIsElsewhere() {
+		return newest, nil
+	}
+	return newest, r.passOverEarlierMaster(ctx, f, owners.Owner{TitleFiles: files})
+}
+
+func (r *Import) passOverEarlierMaster(ctx context.Context, f *finding, title owners.Owner) error {
+	for _, file := range filesOf(title.Revisions) {
+		if !file.isMaster() || file.SameRecord(f.seen) {
+			continue
+		}
+		if there, err := r.Sources.Recognize(ctx, file.Source, f.location, false); err == nil {
+			f.passed = &passedOver{owner: title}
+			return r.adopt(ctx, f, &there.Record, []owners.Owner{title})
+		}
+	}
+	if slices.ContainsFunc(title.Deleted, media.PlaceID(f.location).SamePlace) && !r.Replace { // with Replace, a probe tells
+		f.passed = &passedOver{owner: title}
+	}
+	return nil
+}
+
+// compareMaster sets the finding's same, if the row's file has the content of a revision's master.
+func (r *Import) compareMaster(ctx context.Context, f *finding, revision *media.Title) error {
+	f.comparedTo, f.seen = revision.ID, revision.Plan.Source
+	if r.Defaults && r.isSpareCopy(ctx, f) {
+		f.location, f.same, f.elsewhere = f.seen.Location, f.seen, true
+		return nil
+	}
+	found, err := r.Sources.Recognize(ctx, f.seen, f.location, r.Replace)
+	if revision.Plan.Undigested() && renew.IsBroken(r.Ledger, revision.ID) { // its store may have hidden an edit
+		found.Unknown = err == nil
+	}
+	switch {
+	case errors.Is(err, source.ErrChanged), found.Unknown && r.Replace: // unknown is not the same
+	case err != nil:
+		return fmt.Errorf("%s: %w", source.Redact(f.location), fromSources(err))
+	default:
+		f.same, f.unverified = &found.Record, found.Unknown
+	}
+	return nil
+}

@@ -1,0 +1,114 @@
+package revise
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/wick-cluster/wick/internal/encode/source"
+	"github.com/wick-cluster/wick/internal/media"
+)
+
+// A dub or a file of subtitles must be known again after it was corrected, which changes its content, and after it
+// was renamed, which changes its path. Otherwise a track that an operator removed would come back, and one that was
+// added by hand would be listed twice. So its tracks are known by both.
+
+// companion identifies a track that is made from another file than the master. It is zero for any other track.
+type companion struct {
+	path    string // see source.FromMaster
+	content string
+}
+
+func (l *list) companion(e entry) companion {
+	var location, content string
+	switch {
+	case l.isSidecar(e):
+		location = source.Beside(l.master(), l.recipeOf(e).Subtitles[e.InRecipe().Number()].Sidecar)
+	case e.file != nil && e.Rendition.Kind() != media.Video:
+		location, content = e.file.Source.Location, fmt.Sprintf("%.12x", sha256.Sum256(e.file.Source.Digest))
+	default:
+		return companion{}
+	}
+	part := e.InRecipe().String()
+	if r := l.recipeOf(e); r != nil && e.Rendition.Kind() == media.Subtitles { // a sidecar has no digest
+		subtitles := r.Subtitles[e.InRecipe().Number()]
+		part, content = subtitles.Part, fmt.Sprint(subtitles.Sum)
+	}
+	return companion{source.FromMaster(l.master(), location) + "#" + part, content + "#" + part}
+}
+
+// master is empty for a stand-in.
+func (l *list) master() string {
+	if l.base.Source == nil {
+		return ""
+	}
+	return l.base.Source.Location
+}
+
+// beforeContent parts the two halves of an item of media.Plan.Unwanted. No path holds it.
+const beforeContent = "\x00"
+
+func (c companion) asUnwanted() string { return c.path + beforeContent + c.content }
+
+// oldUnwanted is how releases up to cluster version 6 recorded the removal of a track.
+func (l *list) oldUnwanted(e entry) string {
+	if l.isSidecar(e) {
+		subtitles := l.recipeOf(e).Subtitles[e.InRecipe().Number()]
+		return subtitles.Sidecar + "#" + subtitles.Part
+	}
+	return fileName(&e.file.Source) + "#" + e.InRecipe().String()
+}
+
+// foundAt reports whether the list has a track that an import found at a path.
+func (l *list) foundAt(path string) bool {
+	return slices.ContainsFunc(l.tracks, func(e entry) bool { return !e.isAdded() && l.companion(e).path == path })
+}
+
+// Wanted drops from a probe's plan the tracks that an operator has removed from the title, or has added to it.
+func Wanted(old *media.Title, probed media.Plan) media.Plan {
+	was, found := listOf(old), listOfPlan(&probed)
+	var added []companion
+	for _, e := range was.tracks {
+		if e.isAdded() && addedStillFit(old, &probed) {
+			added = append(added, was.companion(e))
+		}
+	}
+	if len(old.Plan.Unwanted)+len(added) == 0 {
+		return probed
+	}
+	found.base.Unwanted = old.Plan.Unwanted
+	found.leaveOut(func(e entry) bool {
+		own := found.companion(e)
+		switch {
+		case own == companion{}, was.foundAt(own.path):
+			return false
+		case slices.ContainsFunc(added, func(c companion) bool { return c.content == own.content }):
+			return true
+		case slices.ContainsFunc(added, func(c companion) bool { return c.path == own.path }):
+			return false // see corrects
+		}
+		return found.wasRemoved(e, old.Plan.Unwanted)
+	})
+	return found.plan()
+}
+
+// wasRemoved goes by content only if no file is left at the removed track's path, since two dubs may be alike.
+func (l *list) wasRemoved(e entry, unwanted []string) bool {
+	own := l.companion(e)
+	return slices.ContainsFunc(unwanted, func(item string) bool {
+		path, content, hasContent := strings.Cut(item, beforeContent)
+		if !hasContent {
+			return item == l.oldUnwanted(e)
+		}
+		renamed := content == own.content && !l.foundAt(path)
+		return path == own.path || renamed
+	})
+}
+
+// corrects reports whether a probe found other content in the file that a track was added from, and its own nowhere.
+// The new track then takes the old one's place, which could no longer be made.
+func (l *list) corrects(added companion) bool {
+	hasMoved := slices.ContainsFunc(l.tracks, func(e entry) bool { return l.companion(e).content == added.content })
+	return l.foundAt(added.path) && !hasMoved
+}
