@@ -13,6 +13,8 @@ import (
 	"time"
 
 	"github.com/minio/minio-go/v7"
+
+	"github.com/wick-cluster/wick/internal/outbound"
 )
 
 // Stores list an object's versions in two dialects. Amazon's has version ids. Google's has generations,
@@ -131,7 +133,7 @@ func send(ctx context.Context, client *minio.Client, method, name, key string, q
 	if err != nil {
 		return nil, err
 	}
-	response, err := http.DefaultTransport.RoundTrip(request) // which follows no redirect, and puts no signature in its errors
+	response, err := outbound.Shared.RoundTrip(request) // which follows no redirect, and puts no signature in its errors
 	if err != nil {
 		return nil, err
 	}

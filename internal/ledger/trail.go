@@ -45,15 +45,23 @@ func (l *Ledger) Footprint() (last []byte) {
 }
 
 // Contradicts reports whether this ledger has come as far as another's Footprint, by another log.
-func (l *Ledger) Contradicts(footprint []byte) bool {
+func (l *Ledger) Contradicts(footprint []byte) bool { return l.misses(footprint, false) }
+
+// Lacks reports whether this ledger contradicts a Footprint, or has not come as far.
+func (l *Ledger) Lacks(footprint []byte) bool { return l.misses(footprint, true) }
+
+func (l *Ledger) misses(footprint []byte, ifBehind bool) bool {
 	const keySize = 1 + 8
 	if len(footprint) <= keySize {
 		return false
 	}
 	theirs := fields{rest: footprint[keySize:]}
 	through := theirs.number()
-	if theirs.err != nil || uint64(l.Applied()) < through {
+	if theirs.err != nil {
 		return false
+	}
+	if uint64(l.Applied()) < through {
+		return ifBehind
 	}
 	value, _, err := l.db.get(footprint[:keySize])
 	if err != nil {

@@ -10,7 +10,7 @@ import (
 func (n *node) sendWebhooks(ctx context.Context) {
 	webhook.Config{
 		Ledger: n.ledger, Leading: n.servingEpoch, Barrier: n.consensus.Barrier, Commit: n.commit.Commit,
-		AwaitTakedown: n.readLease.AwaitTakedown, Transport: webhook.NewTransport(), Log: n.Log,
+		AwaitTakedown: n.readLease.AwaitTakedown, Notes: n.store, Transport: webhook.NewTransport(), Log: n.Log,
 	}.Run(ctx)
 }
 

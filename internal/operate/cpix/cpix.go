@@ -18,6 +18,7 @@ import (
 
 	"github.com/wick-cluster/wick/internal/encode/cenc"
 	"github.com/wick-cluster/wick/internal/media"
+	"github.com/wick-cluster/wick/internal/outbound"
 	"github.com/wick-cluster/wick/internal/serve/drm"
 )
 
@@ -118,7 +119,7 @@ func (s Server) post(ctx context.Context, body []byte) ([]byte, error) {
 	}
 	request.Header.Set("Content-Type", "application/xml")
 	request.Header.Set("X-Speke-Version", "2.0")
-	client := http.Client{CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
+	client := http.Client{Transport: outbound.Shared, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
 	response, err := client.Do(request)
 	if err != nil {
 		return nil, err

@@ -3,7 +3,9 @@ package webhook
 import (
 	"cmp"
 	"context"
+	"errors"
 	"log/slog"
+	"math/rand/v2"
 	"net/http"
 	"slices"
 	"sync"
@@ -41,6 +43,7 @@ type Config struct {
 	Commit  func(context.Context, ledger.Command) (*ledger.Result, error)
 	// AwaitTakedown returns once no node serves what the ledger has taken down.
 	AwaitTakedown func(context.Context) ([]member.ID, error)
+	Notes         Notes
 	Transport     http.RoundTripper
 	Log           *slog.Logger
 }
@@ -53,6 +56,7 @@ func (cfg Config) Run(ctx context.Context) {
 	}
 	var couriers sync.WaitGroup
 	defer couriers.Wait()
+	couriers.Go(func() { cfg.watchForRollback(ctx) })
 	running := map[job]context.CancelFunc{}
 	for sleep.UntilTick(ctx, lookEvery) {
 		wanted := map[job]Hook{}
@@ -71,25 +75,31 @@ func (cfg Config) Run(ctx context.Context) {
 			if running[j] == nil {
 				own, stop := context.WithCancel(ctx)
 				running[j] = stop
-				couriers.Go(func() { cfg.keepDelivering(own, hook) })
+				couriers.Go(func() {
+					if unconfirmed := cfg.keepDelivering(own, hook, j.epoch); len(unconfirmed) > 0 {
+						cfg.raise(ctx, hook, unconfirmed)
+					}
+				})
 			}
 		}
 	}
 }
 
-// keepDelivering starts afresh from the ledger after any failure of the cluster's own.
-func (cfg Config) keepDelivering(ctx context.Context, hook Hook) {
+// keepDelivering starts afresh from the ledger after any failure of the cluster's own. When ctx ends, it gives the
+// events that it may have posted after its epoch did.
+func (cfg Config) keepDelivering(ctx context.Context, hook Hook, epoch member.Epoch) doubt {
+	unconfirmed := doubt{}
 	for {
 		err := cfg.Barrier(ctx)
 		if err == nil {
 			c := &courier{
 				Config: cfg, hook: hook, titles: newTitles(cfg.Ledger), told: loadTold(cfg.Ledger, hook),
-				retries: map[subject]retry{}, trouble: hook.Trouble(cfg.Ledger),
+				retries: map[subject]retry{}, trouble: hook.Trouble(cfg.Ledger), epoch: epoch, unconfirmed: unconfirmed,
 			}
 			err = contain.Run(func() error { return c.run(ctx) })
 		}
 		if !sleep.For(ctx, firstRetry) {
-			return
+			return unconfirmed
 		}
 		cfg.Log.Warn("a webhook's events are held up", "webhook", hook.Name, "error", err)
 	}
@@ -102,18 +112,34 @@ type courier struct {
 	titles *titles
 	told   *told
 
-	// Takedowns go first, since a purge may hang on one. A subject may be listed twice, or be delivered already.
-	// Then come those that a round had no time for.
-	takedowns, unfinished, others []subject
-	retries                       map[subject]retry
-	trouble                       string // as the ledger has it
+	epoch       member.Epoch
+	unconfirmed doubt // what was posted since this node last made sure that it coordinates
+
+	// A subject may be listed twice, or be delivered already.
+	lines   [lineCount][]subject
+	retries map[subject]retry
+	trouble string // as the ledger has it
 }
+
+// The lines in which subjects wait, in the order that they are served. Takedowns go first, since a purge may hang on
+// one. Events that have failed give way to those that have not.
+const (
+	takedownLine   = iota
+	unfinishedLine // those that a round had no time for
+	otherLine
+	failedTakedownLine
+	retryLine
+	lineCount
+)
+
+var errDeposed = errors.New("this node is no longer the coordinator")
 
 // retry is an event that has failed.
 type retry struct {
-	at    time.Time // zero once it is listed again
-	pause time.Duration
-	err   error
+	at      time.Time // zero once it is listed again
+	pause   time.Duration
+	err     error
+	version uint64 // of its fact
 }
 
 func (c *courier) run(ctx context.Context) error {
@@ -125,6 +151,9 @@ func (c *courier) run(ctx context.Context) error {
 		// An attempt is recorded before it is made. Otherwise a receiver could be left with a state that
 		// the next coordinator does not know it to have heard, and so would never correct.
 		if err := c.save(ctx); err != nil {
+			return err
+		}
+		if err := c.confirmEpoch(ctx, round); err != nil {
 			return err
 		}
 		began := time.Now()
@@ -139,12 +168,28 @@ func (c *courier) run(ctx context.Context) error {
 	}
 }
 
+// confirmEpoch makes sure, before and after each round that posts, that no other node has taken over.
+func (c *courier) confirmEpoch(ctx context.Context, round []subject) error {
+	if len(round)+len(c.unconfirmed) == 0 {
+		return nil
+	}
+	if err := c.Barrier(ctx); err != nil {
+		return err
+	}
+	if c.Leading() != c.epoch {
+		return errDeposed
+	}
+	clear(c.unconfirmed)
+	return nil
+}
+
 // look lists the subjects that have changed, and those whose retry is due.
 func (c *courier) look(ctx context.Context) error {
 	changed, err := c.titles.refresh()
 	if err != nil {
 		return err
 	}
+	changed = append(changed, c.told.settleDoubts(c.Ledger)...)
 	changed = slices.DeleteFunc(changed, func(s subject) bool { return !c.isDue(s) })
 	// A cache that is purged any sooner could fill again from a node that is cut off.
 	if slices.ContainsFunc(changed, c.isTakedown) {
@@ -154,13 +199,13 @@ func (c *courier) look(ctx context.Context) error {
 	}
 	slices.SortFunc(changed, func(a, b subject) int { return cmp.Compare(shardOf(a), shardOf(b)) })
 	for _, s := range changed {
-		c.list(s)
+		c.list(s, otherLine)
 	}
 	for s, r := range c.retries {
 		if !r.at.IsZero() && time.Now().After(r.at) {
 			r.at = time.Time{}
 			c.retries[s] = r
-			c.list(s)
+			c.list(s, otherLine)
 		}
 	}
 	return nil
@@ -178,31 +223,47 @@ func (c *courier) isDue(s subject) bool {
 	return holds && !delivered
 }
 
-func (c *courier) list(s subject) {
-	if c.isTakedown(s) {
-		c.takedowns = append(c.takedowns, s)
-	} else {
-		c.others = append(c.others, s)
+// list puts a subject in its line, which is the given one unless its event has failed or is a takedown.
+func (c *courier) list(s subject, line int) {
+	failed := c.retries[s].version == c.titles.facts[s].version
+	switch {
+	case failed && c.isTakedown(s):
+		line = failedTakedownLine
+	case failed:
+		line = retryLine
+	case c.isTakedown(s):
+		line = takedownLine
 	}
+	c.lines[line] = append(c.lines[line], s)
 }
 
 // nextRound takes the subjects to post now, and notes their events as begun.
 func (c *courier) nextRound() (round []subject) {
-	for _, waiting := range []*[]subject{&c.takedowns, &c.unfinished, &c.others} {
-		for len(*waiting) > 0 && len(round) < postsPerRound {
-			s := (*waiting)[0]
-			*waiting = (*waiting)[1:]
-			if !c.isDue(s) {
-				delete(c.retries, s)
-			} else if !slices.Contains(round, s) {
-				round = append(round, s)
-			}
+	// Each line has a share of the posts that begin at once, so that a receiver which refuses one kind of event
+	// still hears the others.
+	for _, most := range []int{postsAtOnce / lineCount, postsPerRound} {
+		for line := range c.lines {
+			round = c.takeFrom(&c.lines[line], round, min(len(round)+most, postsPerRound))
 		}
 	}
 	for _, s := range round {
 		last, version := c.told.get(s), c.titles.facts[s].version
 		if last.Version != version {
-			c.told.set(s, notice{Version: version, Serial: last.Serial + 1})
+			c.told.set(s, notice{Version: version, Serial: rand.Uint32()})
+		}
+	}
+	return round
+}
+
+// takeFrom fills a round up to a size with the subjects of a line that are still due.
+func (c *courier) takeFrom(waiting *[]subject, round []subject, size int) []subject {
+	for len(*waiting) > 0 && len(round) < size {
+		s := (*waiting)[0]
+		*waiting = (*waiting)[1:]
+		if !c.isDue(s) {
+			delete(c.retries, s)
+		} else if !slices.Contains(round, s) {
+			round = append(round, s)
 		}
 	}
 	return round
@@ -234,19 +295,16 @@ func (c *courier) post(ctx context.Context, round []subject) (failures int) {
 		c.noteAttempt(s, errs[i])
 	}
 	for _, s := range round[attempted:] {
-		if c.isTakedown(s) {
-			c.takedowns = append(c.takedowns, s)
-		} else {
-			c.unfinished = append(c.unfinished, s)
-		}
+		c.list(s, unfinishedLine)
 	}
 	return int(failed.Load())
 }
 
 func (c *courier) noteAttempt(s subject, err error) {
+	c.unconfirmed[s] = c.told.get(s).Serial
 	if err != nil {
 		pause := min(max(2*c.retries[s].pause, firstRetry), lastRetry)
-		c.retries[s] = retry{time.Now().Add(pause), pause, err}
+		c.retries[s] = retry{time.Now().Add(pause), pause, err, c.told.get(s).Version}
 		return
 	}
 	sent := c.told.get(s)

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/wick-cluster/wick/internal/operate/api"
+	"github.com/wick-cluster/wick/internal/outbound"
 )
 
 const (
@@ -33,7 +34,7 @@ const (
 
 // NewTransport keeps enough connections open for a round of events.
 func NewTransport() http.RoundTripper {
-	transport := http.DefaultTransport.(*http.Transport).Clone()
+	transport := outbound.New()
 	transport.MaxIdleConnsPerHost = postsAtOnce
 	return transport
 }

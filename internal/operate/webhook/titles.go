@@ -229,6 +229,9 @@ func (t *titles) read(id media.TitleID) (map[subject]fact, error) {
 
 func (t *titles) isSaved(title *media.Title) (bool, error) {
 	for _, track := range title.Plan.Tracks() {
+		if track.Standby { // warming leaves those out
+			continue
+		}
 		saved, err := t.ledger.Saved(title.Key(track.Rendition, 0), title.Plan.Segments())
 		if err != nil || slices.Contains(saved, false) {
 			return false, err

@@ -18,7 +18,7 @@ const shards = 256
 type notice struct {
 	_         struct{} `cbor:",toarray"`
 	Version   uint64   // of the fact
-	Serial    uint32   // counts the subject's events, so that a state that returns has a new id
+	Serial    uint32   // random, so that a state that returns has a new id, even after a restore
 	Delivered bool
 }
 
@@ -27,6 +27,7 @@ type told struct {
 	hook    Hook
 	notices [shards]map[subject]notice
 	unsaved map[int]bool // shards
+	settled []string     // the names of doubts that are to be deleted
 }
 
 func shardOf(s subject) int { return int(crc32.ChecksumIEEE([]byte(s.Title)) % shards) }
@@ -65,6 +66,10 @@ func (t *told) takeUnsaved() (settings []ledger.Setting) {
 		value, _ := cbor.Marshal(t.notices[shard]) // strings and numbers can't fail
 		settings = append(settings, ledger.Setting{Name: t.settingName(shard), Value: value})
 	}
+	for _, name := range t.settled { // last, since the settings may take several commits
+		settings = append(settings, ledger.Setting{Name: name})
+	}
 	clear(t.unsaved)
+	t.settled = nil
 	return settings
 }

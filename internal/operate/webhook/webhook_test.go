@@ -2,6 +2,7 @@ package webhook
 
 import (
 	"context"
+	"crypto/rand"
 	"encoding/base64"
 	"encoding/json"
 	"fmt"
@@ -34,8 +35,10 @@ type world struct {
 	hook         Hook
 	epoch        atomic.Uint64
 	takedownTime atomic.Int64
+	stop         context.CancelFunc // ends the node
 
 	mu       sync.Mutex
+	note     []byte
 	status   func(api.Event) int // the receiver's answer; zero is none
 	attempts []string            // their ids
 	heard    []string            // the events that it accepted
@@ -49,22 +52,46 @@ func simulate(t *testing.T, test func(*testing.T, *world)) {
 		w.answer(http.StatusOK)
 		w.epoch.Store(1)
 		w.apply(ledger.Command{Settings: []ledger.Setting{hook.Setting()}})
-		go Config{
-			Ledger: w.ledger, Commit: w.commit, Transport: w, Log: slog.New(slog.DiscardHandler),
-			Leading: func() member.Epoch { return member.Epoch(w.epoch.Load()) },
-			Barrier: func(context.Context) error { return nil },
-			AwaitTakedown: func(ctx context.Context) ([]member.ID, error) {
-				sleep.For(ctx, time.Duration(w.takedownTime.Load()))
-				return nil, ctx.Err()
-			},
-		}.Run(t.Context())
+		w.start(w.config())
 		test(t, w)
 	})
+}
+
+func (w *world) config() Config {
+	return Config{
+		Ledger: w.ledger, Commit: w.commit, Notes: w, Transport: w, Log: slog.New(slog.DiscardHandler),
+		Leading: func() member.Epoch { return member.Epoch(w.epoch.Load()) },
+		Barrier: func(context.Context) error { return nil },
+		AwaitTakedown: func(ctx context.Context) ([]member.ID, error) {
+			sleep.For(ctx, time.Duration(w.takedownTime.Load()))
+			return nil, ctx.Err()
+		},
+	}
+}
+
+func (w *world) start(node Config) {
+	ctx, stop := context.WithCancel(w.t.Context())
+	w.stop = stop
+	go node.Run(ctx)
+}
+
+func (w *world) ReadNote(string) ([]byte, error) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.note, nil
+}
+
+func (w *world) WriteNote(_ string, content []byte) error {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.note = content
+	return nil
 }
 
 func (w *world) commit(_ context.Context, cmd ledger.Command) (*ledger.Result, error) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	cmd.Nonce = []byte(rand.Text())
 	result, err := w.ledger.Apply(w.ledger.Applied()+1, 1, cmd.Encode())
 	return result.(*ledger.Result), err
 }
@@ -177,6 +204,46 @@ func TestATitleIsWarmOnceItsPinGoesWithEverySegmentSaved(t *testing.T) {
 		}
 		w.set(pin.Name, nil)
 		w.hears(time.Second, "a title.warm")
+	})
+}
+
+func TestATitleIsWarmWithoutItsStandbyRungs(t *testing.T) {
+	simulate(t, func(_ *testing.T, w *world) {
+		plan := media.StandInPlan(4*time.Second, media.StandIn{Burn: 1, BytesScale: 1})
+		plan.Listed = slices.Clone(plan.Tracks()[:2])
+		plan.Listed[1].Standby = true
+		w.apply(ledger.Command{Titles: []media.Title{{ID: "a", Plan: plan}}})
+		pin := ledger.Switch(ledger.WarmPrefix+"a", true)
+		w.apply(ledger.Command{Edits: []ledger.Edit{{ID: "a", Warm: new(true)}}, Settings: []ledger.Setting{pin}})
+		w.hears(time.Second, "a title.ready")
+		record := ledger.Record{Digest: media.Sum(nil), Size: 1, Epoch: 1, Holders: []member.ID{1, 2}}
+		w.apply(ledger.Command{Adopt: []ledger.Adoption{{Key: media.Key{Title: "a", Rendition: plan.Listed[0].Rendition}, Record: record}}})
+		w.set(pin.Name, nil)
+		w.hears(time.Second, "a title.warm")
+	})
+}
+
+func TestRefusedTakedownsHoldUpNoOtherEvent(t *testing.T) {
+	simulate(t, func(_ *testing.T, w *world) {
+		var accepting atomic.Bool
+		w.answerBy(func(e api.Event) int {
+			if e.Type == withdrawn || !accepting.Load() {
+				return http.StatusNotFound
+			}
+			return http.StatusOK
+		})
+		w.addMany(1500)
+		var withdrawals ledger.Command
+		for i := 1; i < 1500; i++ {
+			withdrawals.Edits = append(withdrawals.Edits, ledger.Edit{ID: media.TitleID(fmt.Sprint("t", i)), Withdrawn: new(true)})
+		}
+		w.apply(withdrawals)
+		w.hears(10 * time.Second)
+		accepting.Store(true)
+		w.hears(time.Minute, "a title.ready") // which had failed too
+		w.hears(10 * time.Minute)
+		w.add("new")
+		w.hears(failedPause+time.Second, "new title.ready")
 	})
 }
 

@@ -1,0 +1,38 @@
+// Package outbound makes the transports by which a node calls other systems.
+//
+// An open connection can go silent, as when a balancer or a NAT is replaced, while new ones work. Go's default
+// transport goes on using it: one of HTTP/2 until the kernel gives up after a quarter of an hour, and a pool of
+// HTTP/1 until each connection has cost a request its whole timeout.
+package outbound
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"time"
+)
+
+// pingAfter is how long a connection of HTTP/2 may be silent before it gets a ping, and again before it is closed.
+const pingAfter = 5 * time.Second
+
+// Transport is an http.Transport that leaves dead connections.
+type Transport struct{ *http.Transport }
+
+// Shared serves callers that need no settings of their own.
+var Shared = New()
+
+// New gives a transport with Go's defaults, which the caller may change before its first use.
+func New() Transport {
+	transport := http.DefaultTransport.(*http.Transport).Clone()
+	transport.HTTP2 = &http.HTTP2Config{SendPingTimeout: pingAfter, PingTimeout: pingAfter}
+	return Transport{transport}
+}
+
+// RoundTrip drops the idle connections when a request times out, since they may be as dead as its own.
+func (t Transport) RoundTrip(request *http.Request) (*http.Response, error) {
+	response, err := t.Transport.RoundTrip(request)
+	if err != nil && errors.Is(request.Context().Err(), context.DeadlineExceeded) {
+		t.CloseIdleConnections()
+	}
+	return response, err
+}
