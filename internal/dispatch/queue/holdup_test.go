@@ -140,3 +140,22 @@ func TestAnOriginIsToldThatATicketPlaysOnThoughItsLedgerLags(t *testing.T) {
 	}
 	require.Equal(t, []media.Key{k}, r.follow)
 }
+
+func TestStartsRankAsHighAfterAnOutageOfEveryWorkerAsBefore(t *testing.T) {
+	for _, fault := range []string{"", "disk stalled"} {
+		r := newRig(t, 3, 16)
+		r.fault = fault
+		r.pass(time.Second)
+		r.fault = ""
+		r.pass(100 * time.Millisecond)
+		for _, title := range []string{"a", "b", "c", "d", "e", "f"} {
+			r.ask(1, need(key(title, 0)))
+		}
+		for finished := range 6 {
+			grant := r.grants[finished]
+			require.Equal(t, media.Start, grant.Message.Terms.Priority, "after %q, with %d finished", fault, finished)
+			r.finish(grant.To, grant.Message.Key, "bytes")
+		}
+		require.Equal(t, 6, r.counts.Saved)
+	}
+}

@@ -67,7 +67,7 @@ type Queue struct {
 	admission       *admission.Controller
 	earned          fading.Map[earner, struct{}]
 	guessed         fading.Map[wire.ViewerID, media.Key] // and not yet asked for
-	allowance       time.Duration                        // slot time for starts that nobody vouches for
+	spent           time.Duration                        // of the allowance for starts that nobody vouches for
 	startsByUrgency [warmStart + 1]int                   // counts the starts by their urgency, but for none
 
 	factors    map[track]*factor

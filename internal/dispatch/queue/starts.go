@@ -155,12 +155,12 @@ func (q *Queue) payForStart(now time.Time, a *inbox.Ask, w *want) bool {
 	}
 	price := q.segmentPrice(a.Key, a.Facts)
 	w.urgency = mayBeUrgent
-	switch {
+	switch left := q.allowed() - q.spent; {
 	case q.spare() > 0:
-	case q.allowance > q.allowed()*2/3:
-		q.allowance -= media.MaxWidth * price
-	case q.allowance > q.allowed()/3, q.allowance > 0 && w.newcomer, q.allowance > -q.allowed() && w.newcomer && a.Viewer != 0:
-		q.allowance, w.urgency = q.allowance-price, notUrgent
+	case left > q.allowed()*2/3:
+		q.spent += media.MaxWidth * price
+	case left > q.allowed()/3, left > 0 && w.newcomer, left > -q.allowed() && w.newcomer && a.Viewer != 0:
+		q.spent, w.urgency = q.spent+price, notUrgent
 	case w.newcomer && a.Viewer == 0:
 		w.due = w.due.Add(q.crawlerDelay())
 		return false
@@ -186,9 +186,12 @@ func (q *Queue) spare() int {
 
 func (q *Queue) allowed() time.Duration { return allowedBurst * time.Duration(q.slots) }
 
+// refill pays back what starts have spent. The queue counts that, and not what is left, so that slots which
+// return from an outage bring their share of the allowance with them. That is just when many starts come at once.
 func (q *Queue) refill(elapsed time.Duration) {
 	share := min(max(q.admission.Unbooked(), leastAllowed), mostAllowed)
-	q.allowance = min(q.allowed(), q.allowance+scale(elapsed, share*float64(q.slots)))
+	q.spent = min(q.spent, 2*q.allowed()) // the slots that are left owe nothing for those that have gone
+	q.spent = max(0, q.spent-scale(elapsed, share*float64(q.slots)))
 }
 
 // arrive passes a new viewer on to admission, with its title's own prices.

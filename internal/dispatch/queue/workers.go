@@ -114,7 +114,6 @@ func (q *Queue) report(now time.Time, r *inbox.Report) {
 	if w == nil {
 		w = &worker{id: r.From, index: len(q.workers), factor: 1}
 		q.byID[r.From], q.workers = w, append(q.workers, w)
-		q.allowance += allowedBurst * time.Duration(r.Slots)
 		if w.id == q.predecessor {
 			w.falteredAt = now
 		}
