@@ -72,7 +72,7 @@ func (g *Gate) Obey(now time.Time, orders wire.Orders) (accepted bool) {
 	g.linger, g.ordered = orders.Linger, now
 	g.settle(now)
 	for _, r := range orders.Releases {
-		if l := g.find(r.Key); l != nil && !l.newerThan(orders.Epoch, r.Serial) {
+		if l := g.find(r.Key); l != nil && !l.local && !l.newerThan(orders.Epoch, r.Serial) {
 			g.drop(l)
 		}
 	}
@@ -183,13 +183,18 @@ func (g *Gate) settle(now time.Time) {
 	}
 }
 
-func (g *Gate) find(key media.Key) *lease {
+// find gives the lease that was granted for a segment, or else its local encode. A node has both while the first is being saved.
+func (g *Gate) find(key media.Key) (local *lease) {
 	for _, l := range g.leases {
-		if l.grant.Key == key {
+		switch {
+		case l.grant.Key != key:
+		case l.local:
+			local = l
+		default:
 			return l
 		}
 	}
-	return nil
+	return local
 }
 
 func (g *Gate) drop(l *lease) {

@@ -84,7 +84,9 @@ func failureOf(err error) wire.Failure {
 // failed gives up a lease. The coordinator, which can tell a repeat from news, logs it as an error.
 func (w *Worker) failed(now time.Time, task gate.TaskID, key media.Key, f wire.Failure) {
 	w.Log.Debug("could not make a segment", "segment", key, "error", f.Reason)
-	w.giveUpLocal(key)
+	if !f.NoCopies { // a local encode needs no disk
+		w.restLocal(now, key)
+	}
 	w.gate.Failed(now, task, f)
 }
 

@@ -8,11 +8,15 @@ import (
 	"github.com/wick-cluster/wick/internal/media"
 )
 
+// localRest is the time between a failed encode of a segment and the next local one. The failure may pass, as a crash does.
+const localRest = time.Second
+
 // localWait is the viewers of this node who wait for it to make one segment.
 type localWait struct {
 	waiters []chan<- []byte
-	// persistWith is the segment's plan, if the encode is to begin again when a lease that took it over is released.
+	// persistWith is the segment's plan, if the encode is to begin again whenever it ends without bytes.
 	persistWith *media.Plan
+	restsUntil  time.Time
 }
 
 // MakeLocally encodes a segment on this node, without a coordinator. That is for a start that can reach no
@@ -54,17 +58,17 @@ func (w *Worker) leaveLocal(now time.Time, key media.Key, made chan<- []byte) {
 // resumeLocal makes sure that the local encodes are still under way.
 func (w *Worker) resumeLocal(now time.Time) {
 	for key, wait := range w.local {
-		if wait.persistWith != nil {
+		if wait.persistWith != nil && !now.Before(wait.restsUntil) {
 			w.gate.MakeLocally(now, key, wait.persistWith, media.Playback)
 		}
 	}
 }
 
-// giveUpLocal keeps an encode that has failed from being tried again and again.
-func (w *Worker) giveUpLocal(key media.Key) {
+// restLocal keeps an encode that has failed from being tried again at once.
+func (w *Worker) restLocal(now time.Time, key media.Key) {
 	wait := w.local[key]
 	if wait != nil {
-		wait.persistWith = nil
+		wait.restsUntil = now.Add(localRest)
 	}
 }
 
