@@ -65,6 +65,11 @@ func (j *job) takesGuests() bool {
 	return !j.guestFailed && !j.plan.Undigested() // only a member can record a source's digest
 }
 
+// onlyGuestsHold reports whether no member has a lease on a job.
+func (j *job) onlyGuestsHold() bool {
+	return !slices.ContainsFunc(j.leases, func(l *lease) bool { return !l.worker.guest() })
+}
+
 // turnToMembers keeps a job from guests after one has not made it, unless no member could make it either.
 func (q *Queue) turnToMembers(j *job) {
 	j.guestFailed = slices.ContainsFunc(q.holders, func(h *holder) bool {

@@ -22,6 +22,8 @@ type guest struct {
 	held     map[media.Key]wire.Held
 	silent   bool
 	presence wire.Presence
+	// All of its leases are stuck, or wait for their source.
+	stuck, waiting bool
 }
 
 func (r *rig) addGuest() *guest {
@@ -44,6 +46,12 @@ func (r *rig) reportGuests() {
 		report := wire.Report{Slots: guestSlots, Builds: []string{media.StandInBuild, filmBuild}, Presence: g.presence}
 		for _, held := range g.held {
 			report.Held = append(report.Held, held)
+			if g.stuck {
+				report.Stuck = append(report.Stuck, held.Key)
+			}
+			if g.waiting {
+				report.Waiting = append(report.Waiting, held.Key)
+			}
 		}
 		if !g.silent {
 			r.hear(g.id, wire.Uplink{Report: &report})
@@ -154,4 +162,50 @@ func TestANewCoordinatorJudgesNoViewerBeforeTheGuestsAreBack(t *testing.T) {
 	require.Len(t, r.verdicts, 1)
 	require.Equal(t, media.Tiers, r.verdicts[0].Rungs)
 	require.Equal(t, last.SlotsWanted, r.pulse.View.Fleet.SlotsWanted, "an election is no lull")
+}
+
+func TestAJobThatGuestsHoldUpGoesToAMemberNext(t *testing.T) {
+	for name, c := range map[string]struct {
+		stuck, lateAck bool
+		within         time.Duration
+	}{
+		"they can't save":                            {stuck: true, within: 100 * time.Millisecond},
+		"they can't reach the source":                {within: 1200 * time.Millisecond},
+		"and the first was hedged for a late answer": {lateAck: true, within: 1500 * time.Millisecond},
+	} {
+		r, k := newRig(t, 3, 1), key("t", 0)
+		for range 10 {
+			g := r.addGuest()
+			g.stuck, g.waiting = c.stuck, !c.stuck
+		}
+		r.pass(time.Second)
+		r.ask(1, need(k))
+		first := r.guestWith(k)
+		require.NotNil(t, first, name)
+		if c.lateAck {
+			first.silent = true
+			r.pass(250 * time.Millisecond)
+			require.NotNil(t, r.guestWith(k), name)
+			first.silent = false
+		}
+		r.pass(c.within)
+		require.Len(t, r.holders(k), 1, name)
+
+		for range 5 {
+			r.restate(need(k), time.Second)
+		}
+		require.Len(t, r.holders(k), 1, name)
+		require.Empty(t, r.View(r.now).Unreadable, name)
+	}
+}
+
+func TestAGuestThatCanNotReachASourceDoesNotHaveItBlamed(t *testing.T) {
+	r, k := newRig(t, 3, 1), key("t", 0)
+	r.addGuest().waiting = true
+	r.tight = true // so the members take no prewarm
+	r.pass(queue.TickEvery)
+	r.prewarm(media.Prewarm, []media.Key{k})
+	r.pass(5 * time.Second)
+	require.NotNil(t, r.guestWith(k))
+	require.Empty(t, r.Overview(r.now).Failures)
 }

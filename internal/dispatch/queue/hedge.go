@@ -1,6 +1,7 @@
 package queue
 
 import (
+	"slices"
 	"time"
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
@@ -11,6 +12,9 @@ import (
 // A hedge is a second lease on the same job, at another worker. It is given when a viewer waits and the first lease
 // shows no progress. The first is left running, and whichever claims the segment first wins. Hedges come out of a
 // budget, so that they can't double the work of a cluster that is merely overloaded.
+//
+// Guests are set up alike, so a route that one lacks, all may lack. A job that only guests have tried therefore goes to
+// a member next.
 
 const (
 	// Where every machine is overloaded, every lease looks stuck, and hedges would only add to that.
@@ -64,7 +68,8 @@ func (l *lease) stalled(now time.Time) bool {
 	case !l.acked && l.worker.heard.Sub(l.termed) >= deafAfter:
 		return true
 	case !l.waiting.IsZero(): // one more try shows whether only this node can't reach the source
-		return now.Sub(l.waiting) >= sourcePatience && len(l.job.leases) == 1
+		unproven := len(l.job.leases) == 1 || l.job.onlyGuestsHold()
+		return now.Sub(l.waiting) >= sourcePatience && unproven
 	case l.stuck.IsZero():
 		return false
 	}
@@ -73,9 +78,17 @@ func (l *lease) stalled(now time.Time) bool {
 
 func (l *lease) mayHedge(now time.Time) bool {
 	j := l.job
-	return j.want.priority.Awaited() && j.want.believed(now) && !j.claimed && !l.hedged && l.lead == member.None &&
-		len(j.leases) < attempts && now.Sub(l.tried) >= turn &&
-		len(j.suspects) < attempts // a job fails only with its last lease, so endless hedges would keep it for ever
+	needed := j.want.priority.Awaited() && j.want.believed(now) && !j.claimed
+	failing := len(j.suspects) >= attempts // a job fails only with its last lease, so endless hedges would keep it for ever
+	if !needed || failing || l.lead != member.None || now.Sub(l.tried) < turn {
+		return false
+	}
+	if !l.hedged && len(j.leases) < attempts {
+		return true
+	}
+	// A new coordinator may adopt that many leases from guests, and a member's hedge may have ended.
+	anyMoves := slices.ContainsFunc(j.leases, func(l *lease) bool { return !l.stalled(now) })
+	return j.onlyGuestsHold() && !anyMoves && len(j.leases) <= attempts
 }
 
 func (q *Queue) hedge(now time.Time, l *lease) {
@@ -95,10 +108,7 @@ func (q *Queue) hedge(now time.Time, l *lease) {
 	if l.shared && j.helper != nil && !l.stuck.IsZero() {
 		q.release(j.helper) // its slots may be the only ones for a hedge
 	}
-	if l.worker.guest() && !l.waiting.IsZero() {
-		q.turnToMembers(j)
-	}
-	l.hedged, _ = q.place(now, j)
+	l.hedged = q.placeHedge(now, l)
 	// Later starts take each slot as it comes free, so a stuck one can't wait for room. Gates run the earliest first.
 	if !l.hedged && !l.stuck.IsZero() && j.want.priority == media.Start {
 		list, _ := q.shortlist(j, j.failedOn, true, nil)
@@ -111,4 +121,23 @@ func (q *Queue) hedge(now time.Time, l *lease) {
 		q.hedges--
 		q.effects.Counts.Hedges++
 	}
+}
+
+// placeHedge finds a worker with room for a stalled lease's job. Members are few beside the guests, so a guest that has
+// simply vanished is replaced by any worker. So is the first that is stuck, while no member has room.
+func (q *Queue) placeHedge(now time.Time, l *lease) (placed bool) {
+	j := l.job
+	switch {
+	case !j.onlyGuestsHold(), j.guestFailed:
+	case len(j.leases) > 1, !l.waiting.IsZero():
+		q.turnToMembers(j)
+	case !l.stuck.IsZero():
+		q.turnToMembers(j)
+		if placed, _ = q.place(now, j); placed {
+			return true
+		}
+		j.guestFailed = false
+	}
+	placed, _ = q.place(now, j)
+	return placed
 }

@@ -63,7 +63,8 @@ func (q *Queue) noteHoldUp(now time.Time, l *lease) {
 		l.heldUp = now
 	}
 	j := l.job
-	if l.waiting.IsZero() || !j.want.priority.Awaited() {
+	leftToMembers := l.worker.guest() && j.guestFailed
+	if l.waiting.IsZero() || !j.want.priority.Awaited() || leftToMembers {
 		return
 	}
 	// Only a job that is believed has been tried on a second node.

@@ -67,8 +67,8 @@ func (q *Queue) failures(now time.Time) (all []wire.FailedSegment) {
 		listed[file] = true
 		all = append(all, wire.FailedSegment{Key: key, Reason: reason, RetryIn: max(0, retryIn)})
 	}
-	for _, w := range q.workers {
-		for _, l := range w.leases {
+	for _, h := range q.holders { // a guest's wait may be for want of a route of its own
+		for _, l := range q.byID[h.id].leases {
 			if !l.waiting.IsZero() && now.Sub(l.waiting) >= sourcePatience && !listed[l.job.file()] {
 				list(l.job.file(), l.job.key, "its source does not answer", 0)
 			}
