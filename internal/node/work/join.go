@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"os"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -28,6 +29,8 @@ const (
 	joinPatience = 30 * time.Second
 	joinRetry    = 250 * time.Millisecond
 	locateWithin = 5 * time.Second
+	// othersWithin is how long the other URLs get once one has named a member.
+	othersWithin = time.Second
 )
 
 var errNoMember = errors.New("it is no member of a wick cluster that takes workers")
@@ -51,7 +54,7 @@ func join(ctx context.Context, cfg Config, earlier *session) (*session, error) {
 		if err == nil || errors.Is(err, directory.ErrRefused) {
 			return s, err
 		}
-		hopeless := isUntrusted(err) || errors.Is(err, errNoMember) || time.Since(began) > joinPatience
+		hopeless := isHopeless(err) || time.Since(began) > joinPatience
 		if earlier == nil && hopeless {
 			return nil, err
 		}
@@ -61,6 +64,9 @@ func join(ctx context.Context, cfg Config, earlier *session) (*session, error) {
 		}
 	}
 }
+
+// isHopeless reports whether another try would fail in the same way.
+func isHopeless(err error) bool { return isUntrusted(err) || errors.Is(err, errNoMember) }
 
 func isUntrusted(err error) bool {
 	_, untrusted := errors.AsType[*tls.CertificateVerificationError](err)
@@ -90,12 +96,41 @@ func enrol(ctx context.Context, cfg Config, applicant directory.Applicant, locat
 	}, nil
 }
 
-// locate asks one of the URLs which member answers there, and where its port for other nodes is. The request
-// has no token, and the answer needs no trust: that port must prove itself.
+// locate finds a member through any of the URLs. It asks all at once, so that silent ones can't use up a worker's
+// patience. It picks at random among those that answer, since the quickest may be one whose other port is out of reach.
+// Its failure is hopeless only if every URL's is.
 func (c Config) locate(ctx context.Context) (member.Member, error) {
 	ctx, cancel := context.WithTimeout(ctx, locateWithin)
 	defer cancel()
-	url := strings.TrimSuffix(c.Join[rand.N(len(c.Join))], "/")
+	var (
+		asking  sync.WaitGroup
+		mu      sync.Mutex
+		found   []member.Member
+		failure error
+	)
+	for _, url := range c.Join {
+		asking.Go(func() {
+			m, err := memberAt(ctx, strings.TrimSuffix(url, "/"))
+			mu.Lock()
+			defer mu.Unlock()
+			if err == nil {
+				found = append(found, m)
+				time.AfterFunc(othersWithin, cancel)
+			} else if failure == nil || isHopeless(failure) {
+				failure = err
+			}
+		})
+	}
+	asking.Wait()
+	if len(found) == 0 {
+		return member.Member{}, failure
+	}
+	return found[rand.N(len(found))], nil
+}
+
+// memberAt asks a URL which member answers there, and where its port for other nodes is. The request
+// has no token, and the answer needs no trust: that port must prove itself.
+func memberAt(ctx context.Context, url string) (member.Member, error) {
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url+"/api/v1/status", nil)
 	if err != nil {
 		return member.Member{}, err
