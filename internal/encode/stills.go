@@ -17,6 +17,8 @@ type Stills struct {
 	// Exact asks for just those frames. Otherwise each picture is the source's last keyframe
 	// up to its frame, which takes one decode and not a whole GOP's.
 	Exact bool
+	// OnSilentSource, if set, is called each second at which the source keeps the work waiting.
+	OnSilentSource func()
 }
 
 // StillMaker makes single pictures at the lowest priority, outside any slot. As with segments, the

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"image"
+	"sync"
 	"time"
 
 	"github.com/wick-cluster/wick/internal/encode"
@@ -12,6 +13,7 @@ import (
 	"github.com/wick-cluster/wick/internal/encode/recipe"
 	"github.com/wick-cluster/wick/internal/encode/wire"
 	"github.com/wick-cluster/wick/internal/media"
+	"github.com/wick-cluster/wick/internal/sleep"
 )
 
 // Stills have a pool of their own. A process that has been given the lowest priority can't get its own back, so in
@@ -55,6 +57,7 @@ func (e *Encoder) makeStills(ctx context.Context, s encode.Stills, wanted wire.S
 			return err
 		}
 		defer source.Close()
+		defer reportSilence(ctx, source.Waiting, s.OnSilentSource)()
 		result, err = e.stills.do(group, part.Plan.Build, source, job)
 		return cmp.Or(source.Err(), err)
 	})
@@ -68,6 +71,23 @@ func (e *Encoder) makeStills(ctx context.Context, s encode.Stills, wanted wire.S
 		samples = append(samples, sample.Data)
 	}
 	return samples, nil
+}
+
+// reportSilence calls report each second at which a source is waited for, until stop has returned.
+func reportSilence(ctx context.Context, waiting func() bool, report func()) (stop func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	var watching sync.WaitGroup
+	watching.Go(func() {
+		for report != nil && sleep.For(ctx, time.Second) {
+			if waiting() {
+				report()
+			}
+		}
+	})
+	return func() {
+		cancel()
+		watching.Wait()
+	}
 }
 
 // matrix has the weights of chroma in red, green and blue, times 256, for samples of limited range.

@@ -6,7 +6,8 @@ import (
 	"sync"
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
-	"golang.org/x/sync/semaphore"
+
+	"github.com/wick-cluster/wick/internal/media"
 
 	"github.com/wick-cluster/wick/internal/contain"
 )
@@ -19,7 +20,7 @@ const cacheBytes = 64 << 20
 // A viewer who scrubs asks for many, and gives up on most. So a still that has not been begun is dropped
 // when its last request ends. One that has is finished, since to stop it would cost its encoder process.
 type cache struct {
-	turns *semaphore.Weighted
+	turns *turns
 
 	mu       sync.Mutex
 	kept     *simplelru.LRU[string, []byte]
@@ -39,10 +40,13 @@ type job struct {
 
 func newCache(atOnce, room int) *cache {
 	kept, _ := simplelru.NewLRU[string, []byte](math.MaxInt, nil) // fails only for a size below 1
-	return &cache{turns: semaphore.NewWeighted(int64(atOnce)), kept: kept, freeRoom: room, jobs: map[string]*job{}}
+	return &cache{turns: newTurns(int64(atOnce)), kept: kept, freeRoom: room, jobs: map[string]*job{}}
 }
 
-func (c *cache) get(ctx context.Context, name string, work func(context.Context) ([]byte, error)) ([]byte, error) {
+// task makes a still. It calls stepAside if its source is silent.
+type task func(ctx context.Context, stepAside func()) ([]byte, error)
+
+func (c *cache) get(ctx context.Context, title media.TitleID, name string, work task) ([]byte, error) {
 	c.mu.Lock()
 	bytes, known := c.kept.Get(name)
 	if known {
@@ -54,7 +58,7 @@ func (c *cache) get(ctx context.Context, name string, work func(context.Context)
 		wanted, cancel := context.WithCancel(context.Background())
 		j = &job{cancel: cancel, done: make(chan struct{})}
 		c.jobs[name] = j
-		go c.run(wanted, name, j, work)
+		go c.turns.take(wanted, title, func(stepAside func()) { c.run(wanted, name, j, work, stepAside) })
 	}
 	j.waiters++
 	c.mu.Unlock()
@@ -78,19 +82,15 @@ func (c *cache) leave(name string, j *job) {
 	}
 }
 
-func (c *cache) run(wanted context.Context, name string, j *job, work func(context.Context) ([]byte, error)) {
+func (c *cache) run(wanted context.Context, name string, j *job, work task, stepAside func()) {
 	defer j.cancel()
-	if c.turns.Acquire(wanted, 1) != nil {
-		return
-	}
-	defer c.turns.Release(1)
 	c.mu.Lock()
 	j.begun = wanted.Err() == nil
 	c.mu.Unlock()
 	if !j.begun {
 		return
 	}
-	j.bytes, j.err = contain.Get(func() ([]byte, error) { return work(wanted) })
+	j.bytes, j.err = contain.Get(func() ([]byte, error) { return work(wanted, stepAside) })
 
 	c.mu.Lock()
 	defer c.mu.Unlock()

@@ -3,6 +3,7 @@ package stills
 import (
 	"context"
 	"errors"
+	"strconv"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -20,7 +21,7 @@ func TestScrubbingPastAStillCostsNothing(t *testing.T) {
 			viewers.Go(func() {
 				ctx, cancel := context.WithTimeout(t.Context(), patience)
 				defer cancel()
-				_, err := c.get(ctx, name, func(ctx context.Context) ([]byte, error) {
+				_, err := c.get(ctx, "film", name, func(ctx context.Context, _ func()) ([]byte, error) {
 					made = append(made, name)
 					time.Sleep(time.Second)
 					return []byte(name), ctx.Err()
@@ -45,7 +46,7 @@ func TestTheCacheKeepsToItsRoomAndKeepsNoFailure(t *testing.T) {
 	c := newCache(1, 100)
 	var made []string
 	for _, name := range []string{"a", "b", "a", "c", "a", "b", "bad", "bad"} {
-		_, _ = c.get(t.Context(), name, func(context.Context) ([]byte, error) {
+		_, _ = c.get(t.Context(), "film", name, func(context.Context, func()) ([]byte, error) {
 			made = append(made, name)
 			if name == "bad" {
 				return nil, errors.New("the source is gone")
@@ -54,4 +55,31 @@ func TestTheCacheKeepsToItsRoomAndKeepsNoFailure(t *testing.T) {
 		})
 	}
 	assert.Equal(t, []string{"a", "b", "c", "b", "bad", "bad"}, made)
+}
+
+func TestASilentSourceHoldsUpNoOtherTitlesStills(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCache(2, 100)
+		var viewers sync.WaitGroup
+		defer viewers.Wait()
+		for n := range 30 {
+			viewers.Go(func() {
+				_, err := c.get(t.Context(), "silent", strconv.Itoa(n), func(_ context.Context, stepAside func()) ([]byte, error) {
+					for range 30 {
+						time.Sleep(time.Second)
+						stepAside()
+					}
+					return nil, context.DeadlineExceeded
+				})
+				assert.Error(t, err)
+			})
+		}
+		for n := range 20 {
+			time.Sleep(2 * time.Second)
+			asked := time.Now()
+			_, err := c.get(t.Context(), "sound", "poster "+strconv.Itoa(n), func(context.Context, func()) ([]byte, error) { return nil, nil })
+			assert.NoError(t, err)
+			assert.Zero(t, time.Since(asked))
+		}
+	})
 }

@@ -26,10 +26,6 @@ type Rung struct {
 // Tiles lays out its thumbnails.
 func (r Rung) Tiles() Tiles { return TilesOf(&r.Track.Plan, r.Variant) }
 
-func (r Rung) stills(frames ...uint32) encode.Stills {
-	return encode.Stills{Track: r.Track, Rendition: r.Rendition, Frames: frames}
-}
-
 // Maker makes one node's stills. The bytes that it gives are shared, and must not be changed.
 type Maker struct {
 	encoders Encoders
@@ -47,20 +43,23 @@ func (m *Maker) Makes(plan *media.Plan) bool {
 	return err == nil
 }
 
-func (m *Maker) make(ctx context.Context, r Rung, what string, work func(context.Context, encode.StillMaker) ([]byte, error)) ([]byte, error) {
+func (m *Maker) make(ctx context.Context, r Rung, what string, work func(context.Context, encode.StillMaker, encode.Stills) ([]byte, error)) ([]byte, error) {
 	encoder, err := m.encoders.StillMakerOf(&r.Track.Plan)
 	if err != nil {
 		return nil, err
 	}
 	name := fmt.Sprintf("%s/%s/%s", r.Track.ID, r.Rendition, what)
-	return m.cache.get(ctx, name, func(ctx context.Context) ([]byte, error) { return work(ctx, encoder) })
+	return m.cache.get(ctx, r.Track.ID.Base(), name, func(ctx context.Context, stepAside func()) ([]byte, error) {
+		return work(ctx, encoder, encode.Stills{Track: r.Track, Rendition: r.Rendition, OnSilentSource: stepAside})
+	})
 }
 
 // Sheet gives a JPEG of thumbnails.
 func (m *Maker) Sheet(ctx context.Context, r Rung, index uint32) ([]byte, error) {
-	return m.make(ctx, r, fmt.Sprint("sheet ", index), func(ctx context.Context, encoder encode.StillMaker) ([]byte, error) {
+	return m.make(ctx, r, fmt.Sprint("sheet ", index), func(ctx context.Context, encoder encode.StillMaker, wanted encode.Stills) ([]byte, error) {
 		tiles := r.Tiles()
-		pictures, err := encoder.Pictures(ctx, r.stills(tiles.frames(index)...), tiles.Size)
+		wanted.Frames = tiles.frames(index)
+		pictures, err := encoder.Pictures(ctx, wanted, tiles.Size)
 		if err != nil {
 			return nil, err
 		}
@@ -74,9 +73,8 @@ func (m *Maker) Sheet(ctx context.Context, r Rung, index uint32) ([]byte, error)
 
 // Poster gives a JPEG of one frame.
 func (m *Maker) Poster(ctx context.Context, r Rung, frame uint32, size image.Point) ([]byte, error) {
-	return m.make(ctx, r, fmt.Sprint("poster ", frame, size), func(ctx context.Context, encoder encode.StillMaker) ([]byte, error) {
-		wanted := r.stills(frame)
-		wanted.Exact = true
+	return m.make(ctx, r, fmt.Sprint("poster ", frame, size), func(ctx context.Context, encoder encode.StillMaker, wanted encode.Stills) ([]byte, error) {
+		wanted.Frames, wanted.Exact = []uint32{frame}, true
 		pictures, err := encoder.Pictures(ctx, wanted, size)
 		if err != nil {
 			return nil, err
@@ -87,12 +85,13 @@ func (m *Maker) Poster(ctx context.Context, r Rung, frame uint32, size image.Poi
 
 // IFrame gives a fragment of MP4 with one picture, for a segment of the IFramePlan.
 func (m *Maker) IFrame(ctx context.Context, r Rung, index uint32) ([]byte, error) {
-	return m.make(ctx, r, fmt.Sprint("I-frame ", index), func(ctx context.Context, encoder encode.StillMaker) ([]byte, error) {
+	return m.make(ctx, r, fmt.Sprint("I-frame ", index), func(ctx context.Context, encoder encode.StillMaker, wanted encode.Stills) ([]byte, error) {
 		const boxes = 256 // with those of encryption
 		plan := IFramePlan(&r.Track.Plan)
 		span := plan.Segment(index)
 		maxBytes := IFrameBandwidth(r.Variant)*int(plan.Time(plan.SegmentFrames).Milliseconds())/8000 - boxes
-		pictures, err := encoder.IFrames(ctx, r.stills(span.First), maxBytes)
+		wanted.Frames = []uint32{span.First}
+		pictures, err := encoder.IFrames(ctx, wanted, maxBytes)
 		if err != nil {
 			return nil, err
 		}
