@@ -196,6 +196,9 @@ wait for "wick found".`,
 			return err
 		}
 		listen = cmp.Or(listen, clusterfile.ListenAddress(strings.TrimPrefix(self.URL, "http://"), shared.bind))
+		if os.Getenv(inheritedSocket) != "" {
+			cfg.Restarted = time.Now()
+		}
 		port, err := openSocket(listen)
 		if err != nil {
 			return err

@@ -74,6 +74,8 @@ type Config struct {
 	Listener   net.Listener // for viewers and operators; Run closes it
 	TLS        *tls.Config  // if set, Listener speaks HTTPS too
 	PeerListen string
+	// Restarted is when this process took the Listener over from an earlier one, if it did.
+	Restarted time.Time
 	// Inherited are the connections that the process before a restart has left, and Successor gets this one's.
 	Inherited []origin.Unfinished
 	Successor Successor

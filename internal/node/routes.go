@@ -29,7 +29,7 @@ func (n *node) routes() http.Handler {
 	probes := n.probePool()
 	accessLog := n.startAccessLog()
 	media := origin.New(origin.Config{
-		OnUnknown: probes.Missed, AccessLog: accessLog,
+		OnUnknown: probes.Missed, AccessLog: accessLog, Restarted: n.Restarted,
 		Ledger: n.ledger, Consensus: n.consensus, AwaitReadLease: n.mayAnswerViewers, Demand: n.demand, Copies: n.copies, Encoder: n.encoder, Stills: n.stills,
 		Keys: n.signingKeys(), Vault: drm.NewVault(n.ledger), Access: n.Access, Spool: origin.Spool{Dir: n.Dir, Free: n.spare},
 		Limits: n.Limits, OnStart: history.Add, OnSetback: history.AddSetback, Log: n.Log, Metrics: n.metrics,

@@ -91,7 +91,8 @@ func New() *Controller {
 
 // Arrive takes a new viewer. Decide gives the verdict.
 func (c *Controller) Arrive(now time.Time, a *Arrival) {
-	if a.Had > 0 && a.Number != 0 && c.isBooked(now, a.Viewer) { // it adds nothing
+	isWatching := a.Playing || c.isBooked(now, a.Viewer) // one with no unsaved segment in sight is not booked
+	if a.Had > 0 && a.Number != 0 && isWatching {        // it adds nothing
 		c.expect(now, a, 0, 0)
 		lite := a.Had == 1 && c.getsLite(c.costOf(now, a))
 		c.decided = append(c.decided, Decision{a.Origin, a.Title, wire.Verdict{Number: a.Number, Rungs: a.Had, Lite: lite}})

@@ -133,7 +133,8 @@ func (q *Queue) placeHedge(now time.Time, l *lease) (placed bool) {
 		q.turnToMembers(j)
 	case !l.stuck.IsZero():
 		q.turnToMembers(j)
-		if placed, _ = q.place(now, j); placed {
+		placed, _ = q.place(now, j)
+		if placed {
 			return true
 		}
 		j.guestFailed = false

@@ -159,3 +159,16 @@ func TestStartsRankAsHighAfterAnOutageOfEveryWorkerAsBefore(t *testing.T) {
 		require.Equal(t, 6, r.counts.Saved)
 	}
 }
+
+func TestANewCoordinatorLearnsWhoPlaysOnUnsaved(t *testing.T) {
+	r := newRig(t, 3, 8)
+	r.disk.Fault = "disk full"
+	r.pass(time.Second)
+	for index := uint32(10); index < 20; index++ {
+		r.follow = nil
+		r.ask(1, need(key("t", index)))
+		r.restate(need(key("t", index)), time.Second)
+		r.pass(3 * time.Second)
+	}
+	require.Contains(t, r.follow, key("t", 19))
+}

@@ -106,3 +106,16 @@ func TestAViewerWithQualityToLoseGoesFirstUnlessSlotsAreTight(t *testing.T) {
 		require.Equal(t, first, r.finishAll()[0].Title)
 	}
 }
+
+func TestAReloadInASavedStretchKeepsItsLadder(t *testing.T) {
+	r := newRig(t, 1, 1)
+	arrival := wire.Arrival{Title: "a", Number: 1, Unsaved: wire.Unsaved{1, 1, 1, 1}, Viewer: 7, Had: media.Tiers, Playing: true}
+	for index := range uint32(20) {
+		r.ask(1, wire.Ask{Key: key("other", 10*index), Need: wire.Segment, Start: wire.Continues, Ahead: 1})
+	}
+	r.pass(time.Second)
+	r.demand(1, &wire.Demand{Arrivals: []wire.Arrival{arrival}})
+	r.pass(time.Second)
+	require.Len(t, r.verdicts, 1)
+	require.Equal(t, media.Tiers, r.verdicts[0].Rungs)
+}

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
+	"github.com/wick-cluster/wick/internal/dispatch/wire"
 	"github.com/wick-cluster/wick/internal/saved"
 )
 
@@ -36,7 +37,9 @@ func (q *Queue) followsUnsaved(now time.Time, j *job, playsOn bool) (follows boo
 		_, watched := q.watchedUnsaved.Get(now, before)
 		follows = follows || watched
 	}
-	if follows || playsOn {
+	// Origins give every such request the benefit of the doubt after an election, and the chain must go on from those.
+	inherited := now.Sub(q.born) < wire.UnsavedMemory && j.key.Index > 0
+	if follows || playsOn || inherited {
 		q.watchedUnsaved.Put(now, j.key, struct{}{})
 	}
 	return follows

@@ -98,7 +98,13 @@ type Arrival struct {
 	LiteShare float64 `cbor:"19,keyasint,omitempty"`
 	// HasSource says that the title has its source on standby, which any short ladder includes.
 	HasSource bool `cbor:"20,keyasint,omitempty"`
+	// Playing says that the origin has lately had a request for a segment with the ticket that the viewer returns with.
+	Playing bool `cbor:"21,keyasint,omitempty"`
 }
+
+// UnsavedMemory is about how long a coordinator remembers a segment that a viewer got unsaved. For so long, a new one may
+// lack what its predecessor knew.
+const UnsavedMemory = 4 * media.SegmentLength
 
 // Unsaved is, for a viewer of each tier, the share of requests that will find nothing saved.
 type Unsaved [media.Tiers]float64

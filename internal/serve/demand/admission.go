@@ -55,6 +55,9 @@ type pendingViewer struct {
 // Admit calls wake with the verdict on a new viewer, now or later. It asks the coordinator unless the viewer is
 // due the whole ladder, and adds next to nothing or has a first segment whose price this node's credit covers.
 func (t *Table) Admit(now time.Time, title *media.Title, a wire.Arrival, wake func(wire.Verdict)) {
+	if a.Had > 0 {
+		_, a.Playing = t.playheads.LastAsked(now, a.Viewer, title.Key(title.Plan.RungFor(0), 0))
+	}
 	t.admit(now, now, title, a, wake)
 }
 

@@ -194,3 +194,17 @@ func TestViewerInLineOutlivesItsCoordinatorAndIsRefusedInTime(t *testing.T) {
 	p.pass(250 * time.Millisecond)
 	require.Equal(t, []wire.Verdict{refused}, p.verdicts)
 }
+
+func TestAnOriginVouchesForAReloadOnlyWhileItsViewerPlays(t *testing.T) {
+	p, r := newAdmissionRig(wire.View{Full: true}), request()
+	r.Viewer = 7
+	p.Seen(p.now, r, demand.Surroundings{})
+	vouches := func(viewer wire.ViewerID) bool {
+		p.Admit(p.now, title, wire.Arrival{Title: title.ID, Unsaved: wire.Unsaved{1, 1, 1, 1}, Viewer: viewer, Had: 4}, func(wire.Verdict) {})
+		return p.told[len(p.told)-1].Playing
+	}
+	require.True(t, vouches(7))
+	require.False(t, vouches(8))
+	p.pass(time.Minute)
+	require.False(t, vouches(7))
+}

@@ -77,7 +77,7 @@ func (t *Table) resolve(now time.Time, epoch member.Epoch, a wire.Answer) {
 	t.prune(a.Key)
 	for _, waiter := range woken {
 		if err == nil && waiter.wait.ask.Need != wire.RebuildLater && waiter.wait.ask.Start != wire.Probes {
-			t.serve(now, a.Key)
+			t.serve(now, waiter.viewer, a.Key)
 		}
 		savedByPredecessor := waiter.wait.unheard && a.Record.Epoch < epoch
 		savedBeforeRequest := a.Warm || a.Age > now.Sub(waiter.arrived) || savedByPredecessor

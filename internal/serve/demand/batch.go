@@ -40,7 +40,7 @@ func (t *Table) keepHit(now time.Time, r wire.Request) {
 
 // briefSuccessor tells a new coordinator of the hits that came about since its predecessor was last heard.
 func (t *Table) briefSuccessor(now time.Time) {
-	if t.view.Large {
+	if t.epoch != 0 {
 		t.succeeded = now
 	}
 	for _, waits := range t.waits {
@@ -60,7 +60,7 @@ func (t *Table) briefSuccessor(now time.Time) {
 
 // markUnderWay keeps a new coordinator from taking every viewer's next request for a start.
 func (t *Table) markUnderWay(now time.Time, r Request, s Surroundings, request *wire.Request) {
-	if !s.Leaps && r.underWay(now) && now.Sub(t.succeeded) < media.SegmentLength {
+	if t.view.Large && !s.Leaps && r.underWay(now) && now.Sub(t.succeeded) < media.SegmentLength {
 		presumePlayingOn(request)
 	}
 }

@@ -35,7 +35,7 @@ func (t *Table) refusal(now time.Time, waiter *Waiter) error {
 	switch {
 	case late < 0:
 		return nil
-	case unconfirmed >= outageAfter && unwatched, t.majorityIsGone(now):
+	case unconfirmed >= outageAfter && unwatched, t.majorityIsGone(now, waiter):
 		return ErrNoMajority
 	case told && w.failure != nil:
 		return w.failure
@@ -109,6 +109,9 @@ func (t *Table) restate(now time.Time, newEpoch bool) {
 	}
 	for _, waiter := range refused {
 		t.remove(waiter) // the coordinator is not told, so the job goes on and a retry finds it
+		if waiter.viewer != 0 && waiter.hasNotPlayed() {
+			t.refused.Put(now, visitOf(waiter.viewer, waiter.wait.ask.Key), struct{}{})
+		}
 		waiter.wake(Outcome{Start: waiter.Starts}, t.refusal(now, waiter))
 	}
 }

@@ -55,6 +55,9 @@ type Hint struct {
 	Skips       bool // it would go on without a segment that was refused
 }
 
+// DeclaresStart reports whether the player says that it begins playback. It also says Startup after a stall.
+func (h Hint) DeclaresStart() bool { return h.Startup && !h.Starved }
+
 // Request is a request for a segment.
 type Request struct {
 	Title   *media.Title
@@ -146,7 +149,8 @@ func (c *Client) Run(ctx context.Context) {
 }
 
 func (c *Client) tick(now time.Time) {
-	if leader, _ := c.Consensus.Leader(); leader != member.None {
+	if leader, epoch := c.Consensus.Leader(); leader != member.None {
+		c.table.NoteLeader(now, epoch)
 		was := c.line
 		c.line = line{leader, c.Net.Connections(leader)}
 		if was.to == leader && was.connections > 0 && was != c.line {

@@ -205,3 +205,18 @@ func TestFullDisksRefuseOnlyANewcomerAndAreGivenAsTheReason(t *testing.T) {
 		require.ErrorIs(t, got, want)
 	}
 }
+
+func TestADeclaredStartIsJudgedByItsOwnTicket(t *testing.T) {
+	const own, another, none = 7, 8, 0
+	for served, want := range map[wire.ViewerID]error{own: nil, another: demand.ErrHeldUp, none: demand.ErrHeldUp} {
+		p, r := newAdmissionRig(wire.View{}), request()
+		r.Arrived, r.Admitted, r.Viewer, r.Hint.Startup = p.now, p.now, served, true
+		p.Seen(p.now, r, demand.Surroundings{})
+
+		r.Viewer, r.Key = own, key.At(key.Index+1)
+		var got error
+		p.Await(p.now, r, demand.Surroundings{Follows: true}, func(_ demand.Outcome, err error) { got = err })
+		p.pass(3 * time.Second)
+		require.Equal(t, want, got, "the segment before went to viewer %d", served)
+	}
+}

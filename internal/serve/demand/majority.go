@@ -18,6 +18,14 @@ func (t *Table) majority() int { return t.members/2 + 1 }
 // UnconfirmedFor is the time since a coordinator that hears this node was last known to be able to commit.
 func (t *Table) UnconfirmedFor(now time.Time) time.Duration { return now.Sub(t.confirmed) }
 
+// NoteLeader takes the epoch of the leader that consensus has now. A leader becomes the coordinator only with its
+// first commit, which may be slow. Until then, its staying in office is the only sign of its majority.
+func (t *Table) NoteLeader(now time.Time, epoch member.Epoch) {
+	if epoch > t.epoch {
+		t.elected = now
+	}
+}
+
 // hearOfMajority takes what a message of the newest coordinator says about its majority.
 func (t *Table) hearOfMajority(now time.Time, m *wire.Answers) {
 	advance := func(known *time.Time, sinceBorn time.Duration) {
@@ -64,9 +72,23 @@ func (t *Table) mayHaveMajority(now time.Time) bool {
 	return now.Sub(t.heard) < outageAfter || isNeeded || wasMissed
 }
 
-// majorityIsGone reports whether this node has listened for a majority in vain, so that nobody should wait for one.
-// A link that stalls looks like a partition, so the node listens for as long as a refusal in time allows.
-func (t *Table) majorityIsGone(now time.Time) bool {
+// majorityIsOnlySlow reports whether a majority is known to be up, however long ago it last committed. It must
+// answer a leader, and the disks must take writes.
+func (t *Table) majorityIsOnlySlow(now time.Time) bool {
+	answers := now.Sub(t.followed) < outageAfter || now.Sub(t.elected) <= wire.DemandEvery
+	return answers && !t.hasNoRoom()
+}
+
+// majorityIsGone reports whether this node has listened for a majority in vain, so that a request should not wait for one.
+// A link that stalls looks like a partition, so the silence must last as long as a refusal in time allows. And the node
+// must have been there to hear an answer for as long as a failover takes, which it was not while paused or starting.
+func (t *Table) majorityIsGone(now time.Time, waiter *Waiter) bool {
+	if t.majorityIsOnlySlow(now) {
+		return false
+	}
 	listened := t.UnconfirmedFor(now) - t.pauses.after(t.confirmed)
-	return listened >= RefuseAfter && !t.mayHaveMajority(now)
+	if t.confirmed.IsZero() { // the request came under a read lease, so there was a majority then
+		listened = now.Sub(waiter.joined)
+	}
+	return t.UnconfirmedFor(now) >= RefuseAfter && listened >= outageAfter && !t.mayHaveMajority(now)
 }

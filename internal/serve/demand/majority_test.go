@@ -77,3 +77,29 @@ func TestSlowCommitsBringTheCoordinatorFewMoreAsks(t *testing.T) {
 		require.Less(t, restated.Load(), int64(1.3*waits*seconds), "each wait is restated once a second anyway")
 	})
 }
+
+func TestARestartedNodeListensBeforeItRefusesAWatcherThatItInherited(t *testing.T) {
+	r := watching()
+	table := demand.NewTable(r.Arrived.Add(time.Second), func(*wire.Demand, bool) bool { return true })
+	leased := r.Arrived.Add(5 * time.Second)
+	var refusal error
+	table.Await(leased, r, demand.Surroundings{}, func(_ demand.Outcome, err error) { refusal = err })
+	now := leased
+	for refusal == nil && now.Sub(leased) < time.Minute {
+		now = now.Add(demand.TickEvery)
+		table.Tick(now)
+	}
+	require.ErrorIs(t, refusal, demand.ErrNoMajority)
+	require.Equal(t, 1500*time.Millisecond, now.Sub(leased))
+}
+
+func TestAWatcherOutwaitsANewLeadersFirstCommit(t *testing.T) {
+	p, answer := pauseWithRequest(watching().Hint, 0)
+	for end := p.now.Add(10 * time.Second); p.now.Before(end); p.Tick(p.now) {
+		p.now = p.now.Add(demand.TickEvery)
+		p.NoteLeader(p.now, p.view.Epoch+1)
+	}
+	require.NoError(t, *answer)
+	p.Tick(p.now.Add(time.Second / 2))
+	require.ErrorIs(t, *answer, demand.ErrNoMajority, "once that leader has gone")
+}

@@ -38,10 +38,21 @@ func TestANodeThatPausedStillRefusesAStartAtOnce(t *testing.T) {
 func TestANodeThatPausedStillNoticesAnOutage(t *testing.T) {
 	for _, tickEvery := range []time.Duration{demand.TickEvery, 2 * time.Second} {
 		p, answer := pauseWithRequest(watching().Hint, 3*time.Second)
-		for end := p.now.Add(demand.RefuseAfter); p.now.Before(end); {
+		for end := p.now.Add(1500 * time.Millisecond); p.now.Before(end); {
 			p.now = p.now.Add(tickEvery)
 			p.Tick(p.now)
 		}
 		require.ErrorIs(t, *answer, demand.ErrNoMajority, "with a tick every %v", tickEvery)
+	}
+}
+
+func TestANodeThatPausedDoesNotTakeASlowMajorityForALostOne(t *testing.T) {
+	for _, pause := range []time.Duration{3 * time.Second, 20 * time.Second} {
+		p, answer := pauseWithRequest(watching().Hint, pause)
+		for end := p.now.Add(20 * time.Second); p.now.Before(end); p.Tick(p.now) {
+			p.now = p.now.Add(demand.TickEvery)
+			p.Hear(p.now, &wire.Answers{Epoch: p.view.Epoch, Followed: p.now.Sub(p.born)})
+		}
+		require.NoError(t, *answer, "after %v", pause)
 	}
 }

@@ -18,7 +18,7 @@ import (
 // It says whether the request began playback, as far as this node can tell.
 func (t *Table) Seen(now time.Time, r Request, s Surroundings) (starts bool) {
 	request := t.follow(now, r, s)
-	t.serve(now, r.Key)
+	t.serve(now, r.Viewer, r.Key)
 	t.lost -= t.lost / lostMemory
 	// Behind a balancer most hits look like starts. But admission waits only for a ticket's first request.
 	mayBeFirst := request.Ask.MayStart() && !r.underWay(now)
@@ -83,9 +83,19 @@ func (t *Table) Rebuild(now time.Time, r Request, s Surroundings, failed ledger.
 	})
 }
 
-func (t *Table) serve(now time.Time, key media.Key) {
-	count, _ := t.served.Get(now, key)
-	t.served.Put(now, key, count+1)
+func (t *Table) serve(now time.Time, viewer wire.ViewerID, key media.Key) {
+	v := visitOf(viewer, key)
+	count, _ := t.served.Get(now, v)
+	t.served.Put(now, v, count+1)
+}
+
+// isDeclared reports whether a viewer's own word or past shows that a request is a start, whatever others are
+// playing. A player goes on saying so until it has some buffer, so its word does not count once it has had a segment.
+func (t *Table) isDeclared(now time.Time, r Request) bool {
+	_, wasRefused := t.refused.Get(now, visitOf(r.Viewer, r.Key))
+	justServed, _ := t.served.Get(now, visitOf(r.Viewer, r.Key.At(r.Key.Index-1)))
+	saysSo := r.Hint.DeclaresStart() || wasRefused
+	return saysSo && justServed == 0
 }
 
 // follow classifies a request, as far as this node can. The player's own word holds.
@@ -119,7 +129,7 @@ func (t *Table) follow(now time.Time, r Request, s Surroundings) wire.Request {
 
 // guess classifies a request that has no ticket: it continues if it follows a segment that was served here.
 func (t *Table) guess(now time.Time, key media.Key) (wire.Start, time.Duration) {
-	before := key.At(key.Index - 1)
+	before := visit{key: key.At(key.Index - 1)}
 	if count, _ := t.served.Get(now, before); count > 0 {
 		t.served.Put(now, before, count-1)
 		return wire.Continues, usualBuffer
@@ -167,11 +177,9 @@ func (t *Table) join(now time.Time, request wire.Request, r Request, follows boo
 	case len(w.waiters) == 1: // a second request shows that the first is not only a download's
 		t.post(hurry)
 	}
-	justServed, _ := t.served.Get(now, r.Key.At(r.Key.Index-1))
-	declared := r.Hint.Startup && !r.Hint.Starved && justServed == 0
 	waiter := &Waiter{
 		Starts:        starts,
-		declared:      declared,
+		declared:      t.isDeclared(now, r),
 		follows:       follows,
 		skips:         r.Hint.Skips,
 		probes:        r.Hint.Probe,
@@ -181,7 +189,7 @@ func (t *Table) join(now time.Time, request wire.Request, r Request, follows boo
 		joined:        now,
 		wake:          wake,
 		came:          r.Arrived,
-		mayHavePlayed: r.Viewer != 0 && r.Arrived.Sub(r.Admitted) >= UnsavedAfter,
+		mayHavePlayed: r.Viewer != 0 && r.Key.Index > 0 && r.Arrived.Sub(r.Admitted) >= UnsavedAfter,
 	}
 	w.waiters = append(w.waiters, waiter)
 	return waiter

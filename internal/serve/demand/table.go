@@ -51,7 +51,8 @@ type Table struct {
 	members int
 
 	born, beat time.Time
-	served     fading.Map[media.Key, int] // requests that have not been continued
+	served     fading.Map[visit, int]      // requests that have not been continued
+	refused    fading.Map[visit, struct{}] // starts that had tickets
 	playheads  playhead.Table
 	waits      map[media.Key][]*wait
 	pending    wire.Demand
@@ -60,12 +61,27 @@ type Table struct {
 	heard      time.Time    // when that one last spoke
 	followed   time.Time    // when a majority last answered a coordinator that hears this node
 	confirmed  time.Time    // when that coordinator could last commit, too
+	elected    time.Time    // when consensus last had a leader that has yet to speak as coordinator
 	bareSince  time.Time    // zero while more nodes are up than a majority needs
 	polls      []poll       // oldest first
 	succeeded  time.Time    // when the last coordinator followed another
 	hits       []hit        // oldest first
 	pauses     pauses
 	admissions
+}
+
+// visit is a segment as one viewer asks for it. All who have no ticket count as one.
+type visit struct {
+	viewer wire.ViewerID
+	key    media.Key
+}
+
+// visitOf leaves out the rung if there is a ticket, since that shows the viewer to be the same in any.
+func visitOf(viewer wire.ViewerID, key media.Key) visit {
+	if viewer != 0 {
+		key.Title, key.Rendition = key.Title.Base(), key.Rendition.Kind().Track(0)
+	}
+	return visit{viewer, key}
 }
 
 // wait is the requests that need the same of one segment.
@@ -101,7 +117,7 @@ func (w *wait) restatedEvery(now time.Time) time.Duration {
 // Waiter is one request that waits.
 type Waiter struct {
 	Starts   bool // it begins playback, as far as this node can tell
-	declared bool // its player says so, and not after a stall
+	declared bool // its player says so, or it repeats a start that was refused
 	follows  bool // a viewer may be playing on to its segment
 	leaps    bool // as in Surroundings
 	skips    bool // its player would not ask again

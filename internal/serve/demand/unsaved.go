@@ -44,9 +44,26 @@ func (t *Table) hearUnrecorded(claims []saved.Claim) {
 // hasClaim reports whether the present coordinator has told of a wait's claim.
 func (t *Table) hasClaim(w *wait) bool { return w.unrecorded != nil && w.unrecorded.Epoch == t.epoch }
 
+func (t *Table) hasNoRoom() bool { return t.view.Room.Refusal != "" }
+
+func (t *Table) commitsAreSlow(now time.Time) bool { return t.UnconfirmedFor(now) >= slowMajority }
+
+// mayBeForgotten reports whether a request may follow an unsaved segment that only an earlier coordinator knew of.
+// Nothing else tells that a viewer without a ticket plays on, when it moves from node to node on full disks.
+func (t *Table) mayBeForgotten(now time.Time, waiter *Waiter) bool {
+	inFailover := t.commitsAreSlow(now) || now.Sub(t.succeeded) < wire.UnsavedMemory
+	return inFailover && waiter.viewer == 0 && waiter.wait.ask.Key.Index > 0
+}
+
+// hasNotPlayed reports whether a request is a newcomer's, even if unsaved segments are counted.
+func (waiter *Waiter) hasNotPlayed() bool {
+	mayBeWatching := waiter.mayHavePlayed && !waiter.declared
+	return waiter.newcomer() && !mayBeWatching
+}
+
 // offerUnsaved applies the rule to the requests of a wait. It reports whether the coordinator should be asked how their job stands.
 func (t *Table) offerUnsaved(now time.Time, w *wait) (ask bool) {
-	noRoom, slow := t.view.Room.Refusal != "", t.UnconfirmedFor(now) >= slowMajority
+	noRoom, slow := t.hasNoRoom(), t.commitsAreSlow(now)
 	if !noRoom && !slow && w.unrecorded == nil && !w.madeLocally {
 		return false
 	}
@@ -55,12 +72,11 @@ func (t *Table) offerUnsaved(now time.Time, w *wait) (ask bool) {
 			continue
 		}
 		// The segment before may have come unsaved from another node, which leaves no trace here.
-		if noRoom && waiter.mayHavePlayed {
+		mayFollowUnsaved := waiter.mayHavePlayed || t.mayBeForgotten(now, waiter)
+		if noRoom && mayFollowUnsaved {
 			waiter.follows = true
 		}
-		mayBeWatching := waiter.mayHavePlayed && !waiter.declared
-		isNew := waiter.newcomer() && !mayBeWatching
-		if waiter.probes || isNew || !t.epochStands(now) {
+		if waiter.probes || waiter.hasNotPlayed() || !t.epochStands(now) {
 			continue
 		}
 		commitIsLate := slow && now.Sub(waiter.came) >= slowMajority
@@ -78,7 +94,8 @@ func (t *Table) offerUnsaved(now time.Time, w *wait) (ask bool) {
 // giveUnsaved wakes a request if it has waited long enough, and there are bytes for it.
 func (t *Table) giveUnsaved(now time.Time, waiter *Waiter) {
 	outcome := waiter.made
-	if outcome.Bytes == nil && t.hasClaim(waiter.wait) {
+	commitIsNear := !t.commitsAreSlow(now) // and brings the claim's own bytes, saved
+	if outcome.Bytes == nil && t.hasClaim(waiter.wait) && !commitIsNear {
 		outcome.Record = *waiter.wait.unrecorded
 	}
 	due := now.Sub(waiter.came) >= UnsavedAfter && t.epochStands(now)
@@ -86,7 +103,7 @@ func (t *Table) giveUnsaved(now time.Time, waiter *Waiter) {
 		return
 	}
 	// The coordinator is not told, so the job goes on and the segment is saved when it can be.
-	t.serve(now, waiter.wait.ask.Key)
+	t.serve(now, waiter.viewer, waiter.wait.ask.Key)
 	outcome.Unsaved, outcome.Start = true, waiter.Starts
 	waiter.wake(outcome, nil)
 }

@@ -126,6 +126,26 @@ func TestAWatcherOutwaitsAnAmpleMajorityThatAnswersButCanNotWrite(t *testing.T) 
 	})
 }
 
+func TestAMajorityThatAnswersIsWaitedForUnlessItsDisksHang(t *testing.T) {
+	for refusal, want := range map[string]error{"": context.DeadlineExceeded, "disk stalled": demand.ErrNoMajority} {
+		synctest.Test(t, func(t *testing.T) {
+			view := withUp(1, 2, 3)
+			view.Room.Refusal = refusal
+			r, _ := newEncodingRig(t, view)
+			r.peers.Net(2).Handle(peer.Uplink, func(_ member.ID, data []byte) {
+				var m wire.Uplink
+				assert.NoError(t, wire.Decode(data, &m))
+				r.send(2, wire.Answers{Followed: m.Demand.Sent})
+			})
+			time.Sleep(10 * time.Second)
+			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+			defer cancel()
+			_, err := r.Await(ctx, watching())
+			require.ErrorIs(t, err, want)
+		})
+	}
+}
+
 func TestADeposedCoordinatorsClaimIsNotServed(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r, _ := newEncodingRig(t, withUp(1, 2, 3))
@@ -218,4 +238,55 @@ func TestACutOffCoordinatorThatStaysInOfficeLetsNothingUnsavedBeServed(t *testin
 		}
 		require.ErrorIs(t, refusal, demand.ErrNoMajority)
 	}
+}
+
+func TestAClaimIsNotServedWhileCommitsAreQuick(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, _ := newEncodingRig(t, withUp(1, 2, 3))
+		const waitForSlot, commit = 3 * time.Second, 300 * time.Millisecond
+		time.AfterFunc(waitForSlot, func() { r.send(2, wire.Answers{Unrecorded: []saved.Claim{{Key: key, Epoch: 2, Size: 9}}}) })
+		time.AfterFunc(waitForSlot+commit, func() { r.send(2, wire.Answers{Answers: []wire.Answer{{Key: key, Record: record}}}) })
+		outcome, err := r.Await(t.Context(), watching())
+		require.NoError(t, err)
+		require.False(t, outcome.Unsaved)
+	})
+}
+
+func TestANewViewerGetsNothingUnsavedHoweverOftenItRetries(t *testing.T) {
+	for name, c := range map[string]struct {
+		index     uint32
+		ticketAge time.Duration
+	}{
+		"an opening that another node refused": {0, 4 * time.Second},
+		"a resume":                             {10, 0},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			r, _ := newEncodingRig(t, full)
+			admitted := time.Now().Add(-c.ticketAge)
+			for range 10 {
+				q := request()
+				q.Key.Index, q.Viewer, q.Admitted = c.index, 7, admitted
+				_, err := r.Await(t.Context(), q)
+				require.ErrorIs(t, err, demand.ErrNoWorker, name)
+				time.Sleep(2 * time.Second)
+			}
+		})
+	}
+}
+
+func TestAnElectionOnFullDisksDropsNoViewerWhoHasNoTicket(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, _ := newEncodingRig(t, full)
+		r.leader.Store(3)
+		requireUnsaved(t, r, request())
+
+		opening := request()
+		opening.Key.Index = 0
+		_, err := r.Await(t.Context(), opening)
+		require.ErrorIs(t, err, demand.ErrNoWorker)
+
+		time.Sleep(wire.UnsavedMemory)
+		_, err = r.Await(t.Context(), request())
+		require.ErrorIs(t, err, demand.ErrNoWorker, "the new coordinator knows who is watching by now")
+	})
 }

@@ -103,6 +103,8 @@ type Config struct {
 	Access Access
 	Limits Limits
 	Spool  Spool
+	// Restarted is when this process took the port over from an earlier one, if it did.
+	Restarted time.Time
 	// AccessLog, if set, gets an entry for each request.
 	AccessLog *accesslog.Log
 	// OnStart, if set, hears how long each start or seek waited for its segment.
@@ -207,6 +209,9 @@ type exchange struct {
 func (x *exchange) serve() error {
 	if x.r.Method != http.MethodGet && x.r.Method != http.MethodHead {
 		return errMethod
+	}
+	if err := x.outwaitRestart(); err != nil {
+		return err
 	}
 	file, err := x.authorize()
 	if err != nil {
