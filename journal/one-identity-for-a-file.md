@@ -22,6 +22,7 @@ None of these was timed. They were weighed by reading the code, and by the tests
 ## Wrong guesses
 - Old revisions were first left at the old place whenever the new one lacked their subtitles. The random test showed that one corrected sidecar then cost them their video, once the old folder was erased. Now only a revision that stays live is left there.
 - A row's own title first excused it from any deleted title's claim if it had the same *place*. A deleted film that was renamed over another title's file then aired by `--replace`. Only the same content excuses it.
+- Only deleted titles kept hashes at first. After a recovery with no backup, a withdrawal under a CMS's id then knew no file, and the folder aired the film. Any restriction now notes them.
 - "By digest, and then by path" is wrong for labels. Two dubs that are swapped back must take their folders' languages, so an unchanged file needs both.
 
 ## What remains

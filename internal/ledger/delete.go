@@ -96,7 +96,7 @@ func (d *catalogTxn) deleteRevisionAndTracks(id media.TitleID) error {
 	}
 	names := slices.DeleteFunc(revision.Names(), func(name media.TitleID) bool { return uses[name] > 0 })
 	d.newTombstones[id.Base()] = append(d.newTombstones[id.Base()], merge.Tombstone{Content: revision.Content(), ID: id, Tracks: names})
-	return errors.Join(d.addDeletedFiles(id, revision.Plan.FileIDs()), d.deleteUnlistedTracks(names))
+	return errors.Join(d.addRestrictedFiles(id, revision.Plan.FileIDs()), d.deleteUnlistedTracks(names))
 }
 
 // removeRevision drops a revision's plan and marks its id, unless that is done already. It gives the

@@ -102,6 +102,10 @@ func (d *catalogTxn) edit(e Edit, result *Result) error {
 		d.unpinWithdrawn(id)
 	}
 	d.describe(id, &stored, title.Name, title.Popularity, true)
+	isNews := listed.Availability != before.Availability || d.added[id]
+	if isNews && listed.Availability != (media.Availability{}) {
+		return d.restrictFiles(id)
+	}
 	return nil
 }
 

@@ -10,16 +10,17 @@ import (
 )
 
 // A deletion drops a revision's plan, but leaves its files in the operator's folder. An import of that folder must
-// still know them under any name, or the film would play again. So from cluster version 7 the ledger keeps the ids
-// of a deleted revision's files, and they travel with the title's restrictions.
+// still know them under any name, or the film would play again. The loss of a ledger drops plans too, while the
+// disks keep withdrawals, dates and keys. So from cluster version 7 the ledger notes the ids of a revision's files
+// when it is deleted or restricted, and they travel with the title's restrictions.
 
 // TitleFiles says which files one title has, and had.
 type TitleFiles struct {
-	ID        media.TitleID
-	Revisions []*media.Title // the living ones, from the newest back
-	Live      *media.Title   // the one that is not staged, or nil
-	Deleted   []media.FileID // of deleted revisions
-	// DeletedTracks is all that is left of revisions that were deleted before version 7. It is set only if Deleted is not.
+	ID         media.TitleID
+	Revisions  []*media.Title // the living ones, from the newest back
+	Live       *media.Title   // the one that is not staged, or nil
+	Restricted []media.FileID // of all revisions that were ever deleted or restricted
+	// DeletedTracks is all that is left of revisions that were deleted before version 7. It is set only if Restricted is not.
 	DeletedTracks []media.TitleID
 }
 
@@ -35,8 +36,8 @@ func (l *Ledger) FilesOf(id media.TitleID) (TitleFiles, error) {
 		return true
 	})
 	var err error
-	files.Deleted, err = deletedFilesOf(l.db, id)
-	if err := errors.Join(livingErr, err); err != nil || len(files.Deleted) > 0 {
+	files.Restricted, err = restrictedFilesOf(l.db, id)
+	if err := errors.Join(livingErr, err); err != nil || len(files.Restricted) > 0 {
 		return files, err
 	}
 	stones, err := storedTombstones(l.db, id)
@@ -62,23 +63,26 @@ func (l *Ledger) TitlesWithFiles() (ids []media.TitleID, _ error) {
 		}
 		return true, err
 	})
-	deletedErr := each(l.db, []byte{spaceTombstones}, []byte{spaceTombstones + 1}, func(key, _ []byte) (bool, error) {
-		ids = append(ids, media.TitleID(key[1:]))
-		return true, nil
-	})
-	return ids, errors.Join(livingErr, deletedErr)
+	addAll := func(space byte) error {
+		return each(l.db, []byte{space}, []byte{space + 1}, func(key, _ []byte) (bool, error) {
+			ids = append(ids, media.TitleID(key[1:]))
+			return true, nil
+		})
+	}
+	err := errors.Join(livingErr, addAll(spaceTombstones), addAll(spaceFiles))
+	return ids, err
 }
 
-func deletedFilesOf(db reader, id media.TitleID) ([]media.FileID, error) {
+func restrictedFilesOf(db reader, id media.TitleID) ([]media.FileID, error) {
 	files, _, err := lookup(db, idKey(spaceFiles, id.Base()), decodeAs[[]media.FileID])
 	return files, err
 }
 
-func (d *catalogTxn) addDeletedFiles(id media.TitleID, files []media.FileID) error {
+func (d *catalogTxn) addRestrictedFiles(id media.TitleID, files []media.FileID) error {
 	if len(files) == 0 || d.version < member.Version7 {
 		return nil
 	}
-	known, err := deletedFilesOf(d, id)
+	known, err := restrictedFilesOf(d, id)
 	if err != nil {
 		return err
 	}
@@ -87,4 +91,14 @@ func (d *catalogTxn) addDeletedFiles(id media.TitleID, files []media.FileID) err
 		d.change.Titles = append(d.change.Titles, id)
 	}
 	return nil
+}
+
+// restrictFiles notes the files of all of a title's revisions.
+func (d *catalogTxn) restrictFiles(id media.TitleID) error {
+	var files []media.FileID
+	err := eachLiving(d, id, func(revision *media.Title) bool {
+		files = append(files, revision.Plan.FileIDs()...)
+		return true
+	})
+	return errors.Join(err, d.addRestrictedFiles(id, files))
 }

@@ -130,7 +130,7 @@ func (m *titleMerge) applyTombstones() error {
 			return err
 		}
 	}
-	return m.addDeletedFiles(m.own.ID, m.joined.DeletedFiles)
+	return m.addRestrictedFiles(m.own.ID, m.joined.RestrictedFiles)
 }
 
 // deleteUnlistedTracks has the disks erase the tracks that tombstones name, and no living revision lists. A deleted revision's

@@ -29,7 +29,7 @@ func readTitle(db reader, list terms, id media.TitleID) (*titleView, error) {
 	t.listing, listingErr = listingOf(db, id)
 	t.merged, _, mergedErr = lookup(db, idKey(spaceMerged, id), decodeAs[mergedTitle])
 	t.Tombstones, tombstonesErr = tombstonesOf(db, id, t.listing)
-	t.DeletedFiles, filesErr = deletedFilesOf(db, id)
+	t.RestrictedFiles, filesErr = restrictedFilesOf(db, id)
 	if err := errors.Join(listingErr, mergedErr, tombstonesErr, filesErr); err != nil {
 		return t, err
 	}

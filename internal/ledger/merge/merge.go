@@ -47,8 +47,8 @@ type Title struct {
 	ID         media.TitleID `cbor:"1,keyasint"`
 	Revisions  []Revision    `cbor:"2,keyasint,omitempty"`
 	Tombstones []Tombstone   `cbor:"3,keyasint,omitempty"`
-	// DeletedFiles are those of the revisions that the tombstones name, from cluster version 7.
-	DeletedFiles []media.FileID `cbor:"100,keyasint,omitempty"`
+	// RestrictedFiles are those of the revisions that were ever deleted or restricted, from cluster version 7.
+	RestrictedFiles []media.FileID `cbor:"100,keyasint,omitempty"`
 
 	Current    Value[Content]    `cbor:"4,keyasint,omitempty"` // the newest revision, which new viewers get unless the title is held
 	Name       Value[string]     `cbor:"5,keyasint,omitempty"`
@@ -161,7 +161,7 @@ func (t Title) Join(other Title, order *Order) Title {
 		Held:       t.Held.Join(other.Held, order),
 	}
 
-	joined.DeletedFiles = JoinFiles(t.DeletedFiles, other.DeletedFiles)
+	joined.RestrictedFiles = JoinFiles(t.RestrictedFiles, other.RestrictedFiles)
 
 	revisions := slices.Concat(t.Revisions, other.Revisions)
 	slices.SortFunc(revisions, func(a, b Revision) int {
@@ -214,7 +214,7 @@ func (t Title) Living(content Content) (Revision, bool) {
 
 // Restrictions is the part of the title that takes something away, or gives it back.
 func (t Title) Restrictions() Title {
-	return Title{ID: t.ID, Tombstones: t.Tombstones, DeletedFiles: t.DeletedFiles, Access: t.Access, From: t.From, Until: t.Until, Protection: t.Protection, Held: t.Held}
+	return Title{ID: t.ID, Tombstones: t.Tombstones, RestrictedFiles: t.RestrictedFiles, Access: t.Access, From: t.From, Until: t.Until, Protection: t.Protection, Held: t.Held}
 }
 
 // IsEmpty reports whether nothing is known about the title.

@@ -264,14 +264,23 @@ func TestAListingAirsNoRestrictedFilm(t *testing.T) {
 	}
 }
 
-func TestADeletedFilmIsKnownAfterTheLedgerWasLost(t *testing.T) {
-	lost := newShelf(t, map[string]string{"/library/a.mp4": "film"})
-	lost.must(api.Catalog{}, lost.scan("/library/"))
-	restrictions["deleted"](lost, "a", "")
-	s := newShelf(t, map[string]string{"/library/b.mp4": "film"})
-	s.returnsWith(t, lost.takeNote(t))
-	assert.Zero(t, s.must(api.Catalog{}, s.scan("/library/")).Added)
-	assert.Equal(t, 1, s.must(api.Catalog{}, sourceRow("chosen", "/library/b.mp4")).Added)
+func TestARestrictedFilmIsKnownAfterTheLedgerWasLost(t *testing.T) {
+	for restriction, restrict := range restrictions {
+		lost := newShelf(t, map[string]string{"/library/a.mp4": "film"})
+		lost.must(api.Catalog{}, sourceRow("cms-1", "/library/a.mp4"))
+		restrict(lost, "cms-1", "/library/a.mp4")
+		s := newShelf(t, map[string]string{"/library/b.mp4": "film"})
+		s.returnsWith(t, lost.takeNote(t))
+		assert.Zero(t, s.must(api.Catalog{}, s.scan("/library/")).Added, restriction)
+		assert.Equal(t, 1, s.must(api.Catalog{}, sourceRow("chosen", "/library/b.mp4")).Added, restriction)
+	}
+}
+
+func TestCopiesThatWereDeletedTogetherComeBackTogether(t *testing.T) {
+	s := newShelf(t, map[string]string{"/library/a.mp4": "film", "/library/b.mp4": "film"})
+	s.must(api.Catalog{}, s.scan("/library/"))
+	require.NoError(t, s.client.Delete(t.Context(), []string{"a", "b"}))
+	assert.Equal(t, 2, s.must(api.Catalog{Undelete: true}, s.scan("/library/")).Added)
 }
 
 func TestAFilmThatAnEarlierReleaseDeletedIsKnownByItsTracks(t *testing.T) {

@@ -49,12 +49,12 @@ func (r *Import) claimants(f *finding, state *ledger.TitleState) (all []owners.O
 		switch {
 		case o.ID == f.ID: // a folder that still holds an earlier master does not bring that back
 			return f.masterIsElsewhere() && o.Had(file.SameContent)
-		case f.isNew: // copies that arrive together each get a title, whichever is read first
-			return !r.fresh[o.ID] || o.IsDown()
 		case wasItsOwn && len(o.Revisions) == 0: // or two deleted copies would each bar the other
 			return false
+		case f.isNew && !wasItsOwn: // copies that arrive together each get a title, whichever is read first
+			return !r.fresh[o.ID] || o.IsDown()
 		}
-		return o.Bars(file, title.Availability, time.Now()) // the operator has asked to replace or undelete this id
+		return o.Bars(file, title.Availability, time.Now()) // the id is to be replaced, or to come back
 	}
 	return slices.DeleteFunc(all, func(o owners.Owner) bool { return !claims(o) }), nil
 }
@@ -161,7 +161,7 @@ func (r *Import) notePassed(c *change, f *finding) error {
 			c.Changes = append(c.Changes, api.Change{ID: string(owner.ID), Outcome: api.Updated})
 		}
 	case len(owner.Revisions) == 0:
-		note = fmt.Sprintf("%q is passed over: it was a file of title %s, which was deleted.", file, owner.ID)
+		note = fmt.Sprintf("%q is passed over: it was a file of title %s, which was deleted, or lost with a ledger.", file, owner.ID)
 	case owner.Live != nil && owner.Live.Plan.Source != nil && owner.Live.Plan.Source.Location == f.location:
 		c.Unchanged++
 	}

@@ -43,7 +43,7 @@ func (r *Import) passOverEarlierMaster(ctx context.Context, f *finding, title ow
 			return r.adopt(ctx, f, &there.Record, []owners.Owner{title})
 		}
 	}
-	if slices.ContainsFunc(title.Deleted, media.PlaceID(f.location).SamePlace) && !r.Replace { // with Replace, a probe tells
+	if slices.ContainsFunc(title.Restricted, media.PlaceID(f.location).SamePlace) && !r.Replace { // with Replace, a probe tells
 		f.passed = &passedOver{owner: title}
 	}
 	return nil

@@ -14,7 +14,7 @@ import (
 type Owner struct{ ledger.TitleFiles }
 
 func (o Owner) files() []media.FileID {
-	files := slices.Clone(o.Deleted)
+	files := slices.Clone(o.Restricted)
 	for _, revision := range o.Revisions {
 		files = append(files, revision.Plan.FileIDs()...)
 	}
