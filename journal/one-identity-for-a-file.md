@@ -23,8 +23,10 @@ None of these was timed. They were weighed by reading the code, and by the tests
 - Old revisions were first left at the old place whenever the new one lacked their subtitles. The random test showed that one corrected sidecar then cost them their video, once the old folder was erased. Now only a revision that stays live is left there.
 - A row's own title first excused it from any deleted title's claim if it had the same *place*. A deleted film that was renamed over another title's file then aired by `--replace`. Only the same content excuses it.
 - Only deleted titles kept hashes at first. After a recovery with no backup, a withdrawal under a CMS's id then knew no file, and the folder aired the film. Any restriction now notes them.
+- The status first named the twin of a deleted title too, and any title that was less restricted than its twin. Deleting or withdrawing a double then made its original one, for good.
 - "By digest, and then by path" is wrong for labels. Two dubs that are swapped back must take their folders' languages, so an unchanged file needs both.
 
 ## What remains
 - A film that is both renamed and changed, if only in a tag, is a new file.
 - A title that was deleted before cluster version 7 has no hashes. It is known by its id, and by its tracks' names if the probe has the same encoder and ladder.
+- The status can't name an earlier double of a deleted title, which looks just like a film whose spare title was deleted.

@@ -367,8 +367,10 @@ func TestTheStatusNamesDoublesOfARestrictedTitle(t *testing.T) {
 		s.must(api.Catalog{}, sourceRow("chosen", "/library/a.mp4"))
 		assert.NotContains(t, attention(), "a-copy")
 		restrict(s, "a", "/library/a.mp4")
-		assert.Contains(t, attention(), ": a-copy (of a).", restriction)
-		restrict(s, "a-copy", "/library/a copy.mp4")
+		if restriction != "deleted" { // which is how a spare copy is removed
+			assert.Contains(t, attention(), ": a-copy (of a).", restriction)
+			restrictions["withdrawn"](s, "a-copy", "")
+		}
 		assert.NotContains(t, attention(), "a-copy", restriction)
 	}
 }

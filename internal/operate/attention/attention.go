@@ -32,7 +32,7 @@ func List(c api.Cluster, all bool) []string {
 	note(len(c.Apart) > 0, "The cluster is split: %s follows history %s, and these nodes another: %s.", c.Node, c.History, Names(c.Apart, all))
 	note(c.AwaitsRestore, `The cluster was recovered, and serves no media until "wick ledger restore", or "wick recover --no-backup" if there is no backup.`)
 	note(len(c.Disputed) > 0, "A backup or a disk disagrees with the cluster about %s, and the stricter value acts. Release or withdraw them, set their dates, or import them again.", Names(c.Disputed, all))
-	note(len(c.Doubles) > 0, "These titles play a film that another title restricts: %s. Withdraw them, or restrict them alike.", Names(doubles(c), all))
+	note(len(c.Doubles) > 0, "These titles play a film that another title restricts: %s. Restrict them too, or delete whichever of the two is not wanted.", Names(doubles(c), all))
 	lost := c.Partial != "" && len(c.Unreached) > 0 && 2*len(c.Unreached) >= len(c.Nodes)
 	note(lost, "The majority is lost: %s can't reach %s.", c.Node, Names(c.Unreached, all))
 	note(c.Coordinator == "", "No coordinator: %s.", serviceWithoutCoordinator(c))

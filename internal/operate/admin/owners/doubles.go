@@ -79,15 +79,33 @@ func (x *Index) sharers() (groups [][]media.TitleID, _ error) {
 }
 
 // originalOf is empty unless the title is a double of one of a group.
+//
+// An operator must be able to end the warning. So a title with any restriction of its own is no double, and
+// neither is one whose twin was deleted: nothing tells that from the removal of a spare copy.
 func originalOf(title Owner, group []Owner) media.TitleID {
-	if title.Live == nil || title.Live.Plan.Source == nil || !catalog.IsListedID(title.ID, title.Live.Plan.Source.Location) {
+	live, now := title.Live, time.Now()
+	if live == nil || live.Plan.Source == nil || isRestricted(live.Availability, now) || !catalog.IsListedID(title.ID, live.Plan.Source.Location) {
 		return ""
 	}
-	master, now := title.Live.Plan.Source.FileID(), time.Now()
+	hasTheFilm := func(revision *media.Title) bool {
+		return revision.Plan.Source != nil && revision.Plan.Source.SameContent(live.Plan.Source)
+	}
 	for _, other := range group {
-		if other.ID != title.ID && other.Bars(master, title.Live.Availability, now) && other.Had(master.SameContent) {
+		if !slices.ContainsFunc(other.Revisions, hasTheFilm) || other.ID == title.ID {
+			continue
+		}
+		newest := other.Revisions[0]
+		isStaged := hasTheFilm(newest) && newest != other.Live
+		if isRestricted(newest.Availability, now) {
+			return other.ID
+		}
+		if isStaged && other.Bars(live.Plan.Source.FileID(), live.Availability, now) { // and not only a track of it
 			return other.ID
 		}
 	}
 	return ""
+}
+
+func isRestricted(a media.Availability, now time.Time) bool {
+	return !a.Plays(now) || a.Until != 0 || a.Protection != ""
 }
