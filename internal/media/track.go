@@ -195,6 +195,10 @@ type Variant struct {
 	Edition Edition
 }
 
+// Lines is the height by which a picture is classed. One that is wider than 16:9 counts by its width, so that
+// 1280 by 534 is 720p.
+func Lines(width, height int) int { return max(height, width*9/16) }
+
 // Edition numbers the ways to write a title's playlists, since a title keeps its own for ever.
 type Edition uint8
 

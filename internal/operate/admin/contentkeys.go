@@ -109,6 +109,11 @@ func (k *contentKeys) newKeys(ctx context.Context, request *protect.Request, id 
 	if err != nil {
 		return "", refusal(http.StatusFailedDependency, "nothing was changed: %v", err)
 	}
+	if k.Ledger.Has(member.Version7) { // an older node would serve other bytes under the same tag
+		for i, set := range keys.Sets {
+			keys.Sets[i] = set.ClassedBySize()
+		}
+	}
 	return k.vault.Wrap(keys)
 }
 

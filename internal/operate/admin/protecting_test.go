@@ -203,3 +203,26 @@ func TestNeitherTheLogNorABackupShowsAKey(t *testing.T) {
 		}
 	}
 }
+
+func TestNewKeysClassARungByItsPicture(t *testing.T) {
+	f := newFollower(t)
+	f.mustImport(t, twoTitles)
+	hd := keyNamed("a further secret")
+	hd.Tracks = "hd"
+	protect := func() media.Protection {
+		require.NoError(t, f.client.Protect(t.Context(), []string{"a"}, api.Protect{Keys: []api.GivenKey{firstKey.Keys[0], hd}}))
+		return f.availability(t, "a").Protection
+	}
+	wrapped := protect()
+	assert.Equal(t, wrapped, protect(), "a repeat changes nothing")
+	keys, err := drm.NewVault(f.leader).Unwrap(wrapped)
+	require.NoError(t, err)
+
+	set, pal := keys.Sets[0], media.Variant{Width: 1024, Height: 576}
+	assert.Same(t, set.Keys[drm.SD], set.KeyOf(media.R1080, pal))
+	assert.Same(t, set.Keys[drm.HD], set.KeyOf(media.R720, media.Variant{Width: 1280, Height: 534}))
+
+	older := drm.NewSet(set.Scheme, set.Keys)
+	assert.Same(t, set.Keys[drm.HD], older.KeyOf(media.R1080, pal), "its URLs keep their bytes")
+	assert.NotEqual(t, older.Tag, set.Tag)
+}

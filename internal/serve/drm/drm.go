@@ -28,7 +28,7 @@ const (
 // Classes lists them all.
 var Classes = []Class{Audio, SD, HD}
 
-// MaxSDHeight is the highest rung that counts as SD.
+// MaxSDHeight is that of the largest picture that counts as SD.
 const MaxSDHeight = 576
 
 // Protection is how a title is encrypted.
@@ -43,6 +43,9 @@ type Set struct {
 	Scheme cenc.Scheme    `cbor:"1,keyasint"`
 	Keys   map[Class]*Key `cbor:"2,keyasint"`
 	Tag    string         `cbor:"3,keyasint"` // such as cbcs-k3v7q2m4x6b5n7rt
+	// BySize classes a rung by its picture too, and not by its name alone. No picture is enlarged, so the rung
+	// "720p" of a PAL master has 576 lines. Sets from before version 7 lack it, and keep their bytes.
+	BySize bool `cbor:"4,keyasint,omitempty"`
 }
 
 // Key is a content key, and how each key system is told of it.
@@ -61,8 +64,20 @@ func NewSet(scheme cenc.Scheme, keys map[Class]*Key) *Set {
 			fmt.Fprintf(hash, "%s %x %q %q\n", s.System, s.PSSH, s.HLS, s.DASH)
 		}
 	}
-	digest := strings.ToLower(base32.StdEncoding.EncodeToString(hash.Sum(nil)[:10]))
-	return &Set{Scheme: scheme, Keys: keys, Tag: string(scheme) + "-" + digest}
+	return &Set{Scheme: scheme, Keys: keys, Tag: newTag(scheme, hash.Sum(nil))}
+}
+
+func newTag(scheme cenc.Scheme, hash []byte) string {
+	return string(scheme) + "-" + strings.ToLower(base32.StdEncoding.EncodeToString(hash[:10]))
+}
+
+// ClassedBySize gives a new set BySize, and so another tag. One with the same key for SD and HD needs neither.
+func (s *Set) ClassedBySize() *Set {
+	if s.Keys[SD].Content.ID == s.Keys[HD].Content.ID {
+		return s
+	}
+	hash := sha256.Sum256([]byte(s.Tag + " by size"))
+	return &Set{Scheme: s.Scheme, Keys: s.Keys, Tag: newTag(s.Scheme, hash[:]), BySize: true}
 }
 
 // DefaultIV is the constant IV of a title's key, unless a key server brings its own.
@@ -71,13 +86,16 @@ func DefaultIV(secret cenc.Secret, title media.TitleID) [16]byte {
 }
 
 // KeyOf gives the key of a rendition. It is nil for subtitles, which no player can decrypt, and if the set is nil.
-func (s *Set) KeyOf(r media.Rendition) *Key {
+func (s *Set) KeyOf(r media.Rendition, v media.Variant) *Key {
 	switch {
 	case s == nil || r.Kind() == media.Subtitles:
 		return nil
 	case r.Kind() == media.Audio:
 		return s.Keys[Audio]
 	case r.Height() <= MaxSDHeight:
+		return s.Keys[SD]
+	case r == media.RSource: // the master's own video, whatever its size
+	case s.BySize && media.Lines(v.Width, v.Height) <= MaxSDHeight:
 		return s.Keys[SD]
 	}
 	return s.Keys[HD]

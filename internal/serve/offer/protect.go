@@ -18,7 +18,7 @@ func (o *Offer) Protect(revision media.TitleID, keys *drm.Set) {
 		for i := range tracks {
 			t := &tracks[i]
 			t.Folder = Tagged(cmp.Or(t.Folder, FolderOf(revision)), keys)
-			t.Key = keys.KeyOf(t.Rendition)
+			t.Key = keys.KeyOf(t.Rendition, t.Variant)
 			if t.Key != nil {
 				extra := t.overhead(keys.Scheme)
 				t.Bandwidth += extra

@@ -49,7 +49,18 @@ func (x *exchange) keysIn(title *media.Title) (*drm.Set, error) {
 }
 
 // isEncrypted reports whether the request is for a file of a track that has a key.
-func (x *exchange) isEncrypted() bool { return x.keys.KeyOf(x.file.Key.Rendition) != nil }
+func (x *exchange) isEncrypted() bool {
+	return x.keys != nil && x.file.Key.Rendition.Kind() != media.Subtitles
+}
+
+// contentKey is the key of the request's track, or nil if that is clear.
+func (x *exchange) contentKey() (*drm.Key, error) {
+	if !x.isEncrypted() {
+		return nil, nil
+	}
+	variant, err := x.cfg.Encoder.Variant(&x.title.Plan, x.file.Key.Rendition)
+	return x.keys.KeyOf(x.file.Key.Rendition, variant), err
+}
 
 // encrypter is for a request that isEncrypted.
 func (x *exchange) encrypter() (*cenc.Encrypter, error) {
@@ -66,7 +77,10 @@ func (x *exchange) encrypter() (*cenc.Encrypter, error) {
 	if err != nil {
 		return nil, fmt.Errorf("write the init segment: %w", err)
 	}
-	key := x.keys.KeyOf(track.Rendition)
+	key, err := x.contentKey()
+	if err != nil {
+		return nil, err
+	}
 	e, err = cenc.New(x.keys.Scheme, key.Content, name, clearInit, key.PSSH())
 	if err == nil {
 		x.encrypters.Add(name+x.keys.Tag, e)

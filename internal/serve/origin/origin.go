@@ -235,8 +235,7 @@ func (x *exchange) serve() error {
 	case hls.MasterPlaylist, hls.Manifest:
 		return x.serveMultivariant()
 	case hls.MediaPlaylist:
-		x.serveMediaPlaylist()
-		return nil
+		return x.serveMediaPlaylist()
 	case hls.Init:
 		return x.serveInit()
 	default:

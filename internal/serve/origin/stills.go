@@ -110,7 +110,7 @@ func (x *exchange) serveRungsStills() (err error) {
 	case hls.SheetPlaylist:
 		text = hls.Sheets(rung.Tiles())
 	case hls.IFramePlaylist:
-		text = hls.IFrames(&x.title.Plan, x.keys.KeyOf(rung.Rendition))
+		text = hls.IFrames(&x.title.Plan, x.keys.KeyOf(rung.Rendition, rung.Variant))
 	default:
 		return x.sendStill(rung)
 	}

@@ -70,23 +70,26 @@ func (x *exchange) admit() (tiers int, err error) {
 }
 
 // serveMediaPlaylist serves the list of a track's segments: the one that all share, or a viewer's own.
-func (x *exchange) serveMediaPlaylist() {
-	if !x.file.Ticketed {
-		timeline := x.timeline()
-		x.sendPlaylist(playlistType, timeline, timeline.Playlist)
-		return
+func (x *exchange) serveMediaPlaylist() error {
+	var folder string
+	if x.file.Ticketed {
+		folder = x.applyCap()
 	}
-	folder := x.applyCap()
+	key, err := x.contentKey()
+	if err != nil {
+		return err
+	}
+	timeline := hls.TimelineOf(&x.title.Plan, x.file.Key.Rendition).EncryptedWith(key)
+	if !x.file.Ticketed {
+		x.sendPlaylist(playlistType, timeline, timeline.Playlist)
+		return nil
+	}
 	if x.ticket.text != "" {
 		x.cfg.Demand.Opens(demand.Request{Title: x.title, Key: x.file.Key, Viewer: x.ticket.Viewer})
 		x.guessChosenRung()
 	}
-	x.sendViewersPlaylist(playlistType, x.timeline().ViewersPlaylist(folder, offer.Query(x.ticket.text)))
-}
-
-func (x *exchange) timeline() hls.Timeline {
-	rendition := x.file.Key.Rendition
-	return hls.TimelineOf(&x.title.Plan, rendition).EncryptedWith(x.keys.KeyOf(rendition))
+	x.sendViewersPlaylist(playlistType, timeline.ViewersPlaylist(folder, offer.Query(x.ticket.text)))
+	return nil
 }
 
 // returningTicket is the one that a viewer had before it opened the title again. An app gives it in the

@@ -47,10 +47,9 @@ func TermsOf(path string) Terms {
 	return terms
 }
 
-// Allows reports whether a picture is within MaxHeight. One that is wider than 16:9 counts by its width,
-// so that 1280 by 534 is 720p.
+// Allows reports whether a picture is within MaxHeight.
 func (t Terms) Allows(width, height int) bool {
-	return t.MaxHeight == 0 || max(height, width*9/16) <= t.MaxHeight
+	return t.MaxHeight == 0 || media.Lines(width, height) <= t.MaxHeight
 }
 
 // SignWith is Sign under some terms.

@@ -166,7 +166,8 @@ func (r *Request) IsMetBy(title media.TitleID, present *drm.Protection) bool {
 		return !r.server.NewKeys && present.Request == r.fingerprint()
 	}
 	return slices.EqualFunc(present.Sets, r.schemes, func(set *drm.Set, scheme cenc.Scheme) bool {
-		return set.Tag == r.givenSet(title, scheme).Tag
+		given := r.givenSet(title, scheme)
+		return set.Tag == given.Tag || set.Tag == given.ClassedBySize().Tag
 	})
 }
 
