@@ -7,12 +7,14 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"os"
 	"path/filepath"
 	"sync"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
 	"github.com/wick-cluster/wick/internal/need"
 	"github.com/wick-cluster/wick/internal/serve/ticket"
@@ -64,6 +66,7 @@ func withLongFilm(t *testing.T) *rig.Cluster {
 	piece, film := filepath.Join(folder, "piece.mp4"), filepath.Join(folder, "film.mp4")
 	rig.Run(t, ffmpeg, "-v", "error", "-i", rig.Clip(t, "1280x720", 8), "-an", "-c:v", "libx264", "-preset", "ultrafast", "-crf", "40", "-g", "35", piece)
 	rig.Run(t, ffmpeg, "-v", "error", "-stream_loop", "-1", "-i", piece, "-f", "lavfi", "-i", "sine=r=8000", "-t", "900", "-c:v", "copy", film)
+	require.NoError(t, os.WriteFile(filepath.Join(folder, "film.de.srt"), []byte("1\n00:00:01,000 --> 00:00:03,000\nHallo\n"), 0o600))
 	catalog := "id,duration\n"
 	for i := range 20 {
 		catalog += fmt.Sprintf("t%d,3600\n", i)

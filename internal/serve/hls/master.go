@@ -15,14 +15,16 @@ func Master(o offer.Offer) []byte {
 	out, groups := append(make([]byte, 0, 768), header...), soundGroups(o)
 	out = appendSessionKeys(out, o)
 	if o.Steered {
-		out = fmt.Appendf(out, "#EXT-X-CONTENT-STEERING:SERVER-URI=%q,PATHWAY-ID=%q\n", offer.SteeringURL(o.Ticket), wholePathway)
+		out = fmt.Appendf(out, "#EXT-X-CONTENT-STEERING:SERVER-URI=%q,PATHWAY-ID=%q\n", steeringURL(o), wholePathway)
 	}
 	for _, g := range groups {
 		out = appendGroup(out, o, "AUDIO", g)
 	}
 	out = appendGroup(out, o, "SUBTITLES", group{id: "subtitles", tracks: o.Subtitles})
-	for _, g := range groups {
-		out = appendVariants(out, o, g)
+	for _, way := range pathways(o) {
+		for _, g := range groups {
+			out = appendVariants(out, o, g, way)
+		}
 	}
 	return appendStills(out, o)
 }
@@ -75,7 +77,7 @@ func soundGroups(o offer.Offer) []group {
 	return groups
 }
 
-func appendVariants(out []byte, o offer.Offer, sound group) []byte {
+func appendVariants(out []byte, o offer.Offer, sound group, way pathway) []byte {
 	// A variant declares the dearest sound that can play with it.
 	var peak, average int
 	var codecs []string
@@ -102,7 +104,7 @@ func appendVariants(out []byte, o offer.Offer, sound group) []byte {
 		out = fmt.Appendf(out,
 			"#EXT-X-STREAM-INF:BANDWIDTH=%d,AVERAGE-BANDWIDTH=%d,CODECS=%q,RESOLUTION=%dx%d,FRAME-RATE=%.3f%s,CLOSED-CAPTIONS=NONE\n%s\n",
 			v.Bandwidth+peak, v.AverageBandwidth+average, strings.Join(append([]string{v.Codecs}, codecs...), ","),
-			v.Width, v.Height, v.FrameRate, groups, playlistOf(o, v))
+			v.Width, v.Height, v.FrameRate, groups+way.attribute, playlistOf(o, v)+way.query)
 	}
 	return out
 }

@@ -42,6 +42,8 @@ type Offer struct {
 	Ticket string
 	// Steered has that viewer's player poll for its cap. DASH leaves that out, since dash.js fails on a relative URL for it.
 	Steered bool
+	// Caps, if set, are listed in its playlist as pathways. Otherwise the player clones one for each cap that it gets.
+	Caps []media.Rendition
 	// LowestFirst asks that viewer's player to begin with the lowest rung.
 	LowestFirst bool
 }
@@ -51,9 +53,6 @@ const TicketParameter = "v"
 
 // SteeringName is the file, beside a multivariant playlist, that a player polls for its cap.
 const SteeringName = "steering.json"
-
-// SteeringURL is the relative URL that a viewer polls.
-func SteeringURL(ticket string) string { return SteeringName + Query(ticket) }
 
 // Query is the end of a URL that carries a ticket, or nothing if there is none.
 func Query(ticket string) string {

@@ -53,6 +53,7 @@ func (x *exchange) serveMultivariant() error {
 	if tiers == 0 || x.file.Ticketed {
 		tracks.ListStills() // their names may change, so no lasting playlist has them
 		tracks.Ticket, tracks.Steered = x.ticket.text, x.maySteer(tracks)
+		tracks.Caps = x.capsToList(tracks)
 		x.sendViewersPlaylist(contentType, write(tracks))
 		return nil
 	}

@@ -35,6 +35,20 @@ func (x *exchange) maySteer(o offer.Offer) bool {
 	return !surround || fromBrowser(x.r)
 }
 
+// capsToList gives every cap below an offer's top rung, if its player would lose its subtitles in a cloned pathway.
+func (x *exchange) capsToList(o offer.Offer) (caps []media.Rendition) {
+	if !o.Steered || len(o.Subtitles) == 0 || !fromBrowser(x.r) {
+		return nil
+	}
+	top := o.Video[len(o.Video)-1].Rendition
+	for _, rung := range o.Plan.Rungs() {
+		if rung.Rendition != top && rung.Rendition.Height() <= top.Height() {
+			caps = append(caps, rung.Rendition)
+		}
+	}
+	return caps
+}
+
 // capIn is the cap that a parameter of the request names. It is not signed, since a player could as well ignore it.
 func (x *exchange) capIn(parameter string) wire.Cap {
 	top, err := media.ParseRendition(x.r.URL.Query().Get(parameter))
@@ -61,7 +75,8 @@ func (x *exchange) serveSteering() error {
 		top, kilobits = next.Top.String(), peakUpTo(tracks, next.Top)/1000
 	}
 	x.w.Header().Set("CMSD-Dynamic", fmt.Sprintf(`"wick";mb=%d`, kilobits))
-	x.send(newFile(jsonType, revalidate, hls.SteeringManifest(top, ttl)))
+	listed := x.r.URL.Query().Has(hls.ListedParameter)
+	x.send(newFile(jsonType, revalidate, hls.SteeringManifest(top, listed, ttl)))
 	return nil
 }
 
