@@ -1,6 +1,7 @@
 package node
 
 import (
+	"github.com/wick-cluster/wick/internal/operate/admin"
 	"github.com/wick-cluster/wick/internal/operate/clusterfile"
 	"github.com/wick-cluster/wick/internal/serve/signing"
 )
@@ -22,9 +23,5 @@ func (n *node) authorityOnDisk() string {
 
 // signingKeys follows the keys that the node honours.
 func (n *node) signingKeys() func() (signing.Keyring, error) {
-	var others []signing.Other
-	for _, old := range n.Cluster.Old {
-		others = append(others, signing.Other{Derive: old.Secret.Derive, Until: old.Until})
-	}
-	return signing.Follow(n.ledger, n.Self, n.Cluster.SharedDerive(), others...)
+	return signing.Follow(n.ledger, n.Self, n.Cluster.SharedDerive(), admin.OldSecrets(n.Cluster)...)
 }

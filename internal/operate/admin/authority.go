@@ -10,7 +10,6 @@ import (
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/operate/api"
 	"github.com/wick-cluster/wick/internal/operate/clusterfile"
-	"github.com/wick-cluster/wick/internal/serve/signing"
 )
 
 // "wick secret rotate" moves a running cluster to a new authority. The new secret never reaches the cluster:
@@ -49,9 +48,7 @@ func (h *secretHandler) trustAuthority(r *http.Request, req api.AuthorityRequest
 	if err != nil {
 		return api.None{}, err
 	}
-	// Nodes with new files can derive nothing from the old secret, so the ledger must have what is in use.
-	err = h.signer.ensureKey(r.Context(), func(ring signing.Keyring) bool { return !ring.NeedsSharedSecret() })
-	if err != nil {
+	if err := h.signer.inheritKeys(r.Context()); err != nil {
 		return api.None{}, err
 	}
 	_, err = h.submit(r.Context(), func(cmd *ledger.Command) error {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/wick-cluster/wick/internal/ledger"
+	"github.com/wick-cluster/wick/internal/operate/clusterfile"
 	"github.com/wick-cluster/wick/internal/serve/signing"
 	"github.com/wick-cluster/wick/internal/sleep"
 )
@@ -41,11 +42,16 @@ func (h *signingHandler) ensureKey(ctx context.Context, willDo func(signing.Keyr
 		if err != nil || willDo(ring) {
 			return err
 		}
-		drawn := ring.Rotate(time.Now(), 2*maxSignedLife)
+		drawn := ring.Rotate(time.Now(), 2*maxSignedLife, OldSecrets(h.Cluster)...)
 		cmd.Settings = append(cmd.Settings, drawn[0], ledger.Setting{Name: drawnSetting, Value: []byte(drawn[0].Name)})
 		return h.refuseInRecoveryMode("has no signing key")
 	})
 	return err
+}
+
+// inheritKeys puts every key that works into the ledger, since nodes with new files can derive nothing from old secrets.
+func (h *signingHandler) inheritKeys(ctx context.Context) error {
+	return h.ensureKey(ctx, func(ring signing.Keyring) bool { return !ring.NeedsSharedSecret(time.Now(), OldSecrets(h.Cluster)...) })
 }
 
 // keyCheckEvery is how soon a new cluster gets its signing key.
@@ -70,10 +76,18 @@ func (h *signingHandler) addKeyRotation(cmd *ledger.Command, grace time.Duration
 	if err != nil {
 		return err
 	}
-	rotate := ring.Rotate
 	if h.mustDerive() {
-		rotate = ring.RotateDerived
+		cmd.Settings = append(cmd.Settings, ring.RotateDerived(time.Now(), grace)...)
+	} else {
+		cmd.Settings = append(cmd.Settings, ring.Rotate(time.Now(), grace)...)
 	}
-	cmd.Settings = append(cmd.Settings, rotate(time.Now(), grace)...)
 	return nil
+}
+
+// OldSecrets are those of a shared file whose signing keys may still be in their grace.
+func OldSecrets(file *clusterfile.File) (others []signing.Other) {
+	for _, old := range file.Old {
+		others = append(others, signing.Other{Derive: old.Secret.Derive, Until: old.Until})
+	}
+	return others
 }

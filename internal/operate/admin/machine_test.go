@@ -16,6 +16,7 @@ import (
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/operate/api"
 	"github.com/wick-cluster/wick/internal/operate/clusterfile"
+	"github.com/wick-cluster/wick/internal/serve/signing"
 )
 
 // onItsOwnFile has the node run from a machine's file. The test keeps the operator's.
@@ -104,4 +105,29 @@ func TestOnlyAForcedRemovalRotatesTheSigningKeys(t *testing.T) {
 	require.Len(t, after, 2)
 	require.Equal(t, before[0].ID, after[1].ID)
 	require.WithinDuration(t, time.Now().Add(api.DefaultKeyGrace), after[1].Retires, time.Hour)
+}
+
+func TestAURLOfAnOldSecretKeepsItsGraceWhenTheSharedFileEnds(t *testing.T) {
+	f := newFollower(t)
+	old, now := peer.NewSecret(), time.Now()
+	f.file.Shared, f.file.Old = true, []clusterfile.OldSecret{{Secret: old, Until: now.Add(time.Hour)}}
+	oldRing, err := signing.NewKeyring(nil, old.Derive)
+	require.NoError(t, err)
+	path := oldRing.Sign("film", now.Add(6*time.Hour))
+	checkWithoutSecrets := func(at time.Time) error {
+		ring, err := signing.Follow(f.leader, 1, nil)()
+		require.NoError(t, err)
+		_, _, err = ring.Check(path, at)
+		return err
+	}
+
+	_, err = f.client.RotateKeys(t.Context(), 24*time.Hour)
+	require.NoError(t, err)
+	require.NoError(t, f.handler.signer.inheritKeys(t.Context()))
+	require.NoError(t, checkWithoutSecrets(now))
+	require.Error(t, checkWithoutSecrets(now.Add(time.Hour)))
+
+	_, err = f.client.RotateKeys(t.Context(), 0)
+	require.NoError(t, err)
+	require.Error(t, checkWithoutSecrets(now))
 }

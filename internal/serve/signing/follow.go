@@ -4,7 +4,6 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/ledger"
@@ -14,13 +13,6 @@ import (
 type Ledger interface {
 	Settings(prefix string) []ledger.Setting
 	Watch(func(ledger.Change))
-}
-
-// Other is a cluster secret that release 0.4 or older has replaced. The keys that derive from it are
-// honoured until a time, but sign nothing.
-type Other struct {
-	Derive func(purpose string) []byte
-	Until  time.Time
 }
 
 // Follow returns a function that gives the keys that a node honours now: the ledger's, and its
@@ -34,7 +26,7 @@ func Follow(l Ledger, self member.ID, derive func(purpose string) []byte, others
 				return ring, err
 			}
 			honoured := append(slices.Clip(ring), ring.Local(self))
-			for _, other := range others {
+			for _, other := range slices.Concat(others, ring.inheritedOthers()) {
 				honoured = append(honoured, ring.under(other)...)
 			}
 			return honoured, nil

@@ -65,6 +65,8 @@ type rotation struct {
 	Secret []byte `json:"secret,omitempty"`
 	// Inherited has the secrets of the derived keys that were still good, for nodes that can't derive them.
 	Inherited map[KeyID][]byte `json:"inherited,omitempty"`
+	// Others has the same for each Other that was still honoured.
+	Others []inheritedOther `json:"others,omitempty"`
 }
 
 const rotationVersion = 1
@@ -118,29 +120,13 @@ func NewKeyring(settings []ledger.Setting, derive func(purpose string) []byte) (
 
 func (k Key) isDerived() bool { return k.rotation.Secret == nil }
 
-// under gives the derived keys as they derive from another secret.
-func (ring Keyring) under(other Other) (keys Keyring) {
-	if other.Until.IsZero() {
-		return nil
-	}
-	for _, key := range ring {
-		if !key.isDerived() {
-			continue
-		}
-		key.Secret = other.Derive(key.ID.purpose())
-		if !key.retired(other.Until) {
-			key.Retires = other.Until
-		}
-		keys = append(keys, key)
-	}
-	return keys
-}
-
 // CanSign reports whether the newest key has a secret. A new cluster has none until its first Rotate.
 func (ring Keyring) CanSign() bool { return ring[0].Secret != nil }
 
-// NeedsSharedSecret reports whether the newest key derives from the cluster's secret.
-func (ring Keyring) NeedsSharedSecret() bool { return ring[0].isDerived() }
+// NeedsSharedSecret reports whether a key that works can be had only from a shared cluster file.
+func (ring Keyring) NeedsSharedSecret(now time.Time, others ...Other) bool {
+	return ring[0].isDerived() || len(ring.toInherit(now, others)) > 0
+}
 
 // Live leaves out the keys that have retired, or have no secret.
 func (ring Keyring) Live(now time.Time) Keyring {

@@ -11,7 +11,7 @@ import (
 const secretBytes = 32
 
 // Rotate gives the settings that bring in a random key, and retire all present ones within grace.
-func (ring Keyring) Rotate(now time.Time, grace time.Duration) []ledger.Setting {
+func (ring Keyring) Rotate(now time.Time, grace time.Duration, others ...Other) []ledger.Setting {
 	key := ring.next(now, grace)
 	key.rotation.Secret = randomBytes(secretBytes)
 	key.rotation.Inherited = map[KeyID][]byte{}
@@ -19,6 +19,9 @@ func (ring Keyring) Rotate(now time.Time, grace time.Duration) []ledger.Setting 
 		if older.isDerived() && grace > 0 {
 			key.rotation.Inherited[older.ID] = older.Secret
 		}
+	}
+	if grace > 0 {
+		key.rotation.Others = ring.toInherit(now, others)
 	}
 	return []ledger.Setting{key.setting()}
 }
