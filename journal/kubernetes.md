@@ -16,7 +16,7 @@ Members whose volumes are all lost look like new ones. A Job that ran again woul
 | The only probe needed a majority. | `/livez` |
 | Commands with `--cluster` dial the peer address that a node gives, which is out of reach from outside. | After a request to loopback, they try the peer port there first. The other choice was a pod that keeps the cluster's secret. |
 
-All members mount one Secret, so each can read the others' keys. `subPathExpr` would hide them, but such a mount never sees an update, and a rotation of the secret depends on that.
+At first all members mounted the whole of one Secret, since a mount by `subPathExpr` never sees an update, and a rotation of the secret waits for one. But each could then read the others' keys, so a removal locked nobody out. Now each mounts its own file, and a rotation takes a restart of the pods, which is safe at any point of it. A StatefulSet can't name a Secret for each pod.
 
 The test runs the real API server, controllers and scheduler, and a stand-in for the kubelet that starts each pod's command as a process. It takes its commands from the manual's page, and so found that the page misread `wick version`, which prints two lines.
 

@@ -42,6 +42,11 @@ func TestTheChart(t *testing.T) {
 		assert.NotContains(t, render(t, "--set=found=true", "--is-upgrade"), "kind: Job")
 		assert.NotContains(t, render(t), "kind: Job")
 	})
+	t.Run("gives a member only its own key", func(t *testing.T) {
+		mounts := regexp.MustCompile(`name: cluster-files,?\s+mountPath:.*\n.*`).FindAllString(render(t), -1)
+		require.Len(t, mounts, 1)
+		assert.Contains(t, mounts[0], "subPathExpr: wick.$(POD_NAME).wick-members.cluster")
+	})
 	t.Run("refuses wrong values", func(t *testing.T) {
 		for _, value := range []string{"member.replicas=5", "members.replicas=2", "workers.resources.requests.cpu=500m", "found=yes"} {
 			out, err := helm(t, "template", "wick", "--set="+value)

@@ -70,7 +70,7 @@ type container struct {
 		Name          string
 		ContainerPort int
 	}
-	VolumeMounts                 []struct{ Name, MountPath string }
+	VolumeMounts                 []struct{ Name, MountPath, SubPathExpr string }
 	StartupProbe, ReadinessProbe *probe
 	Lifecycle                    struct {
 		PreStop struct{ Sleep struct{ Seconds int } }
@@ -224,7 +224,8 @@ func (k *kubelet) command(p *pod) (*exec.Cmd, error) {
 		replacements = append(replacements, "$("+name+")", value)
 	}
 	for _, mount := range p.Spec.Containers[0].VolumeMounts {
-		replacements = append(replacements, mount.MountPath, folders[mount.Name])
+		part := strings.NewReplacer(replacements...).Replace(mount.SubPathExpr)
+		replacements = append(replacements, mount.MountPath, filepath.Join(folders[mount.Name], part))
 	}
 	args := []string{p.address, filepath.Join(k.dir, "hosts"), fmt.Sprint(p.Spec.SecurityContext.RunAsUser), k.wick}
 	for _, arg := range p.Spec.Containers[0].Args {

@@ -74,11 +74,15 @@ const oneProcess, withMaster = "master_process off;", "user root;"
 func nginxOn(t testing.TB, listen, processes string, config func(dir, listen string) string) *Server {
 	s := &Server{URL: "http://" + listen, Dir: t.TempDir()}
 	var text strings.Builder
-	text.WriteString(processes + " daemon off; pid nginx.pid; error_log stderr crit; events {}\nhttp {\naccess_log off;\n")
+	text.WriteString(processes + " daemon off; pid nginx.pid; error_log stderr crit; events {}\nhttp {\n")
+	block := config(s.Dir, listen)
+	if !strings.HasPrefix(block, "access_log") {
+		text.WriteString("access_log off;\n")
+	}
 	for _, use := range []string{"client_body", "proxy", "fastcgi", "uwsgi", "scgi"} {
 		fmt.Fprintf(&text, "%s_temp_path %s;\n", use, use)
 	}
-	text.WriteString(config(s.Dir, listen) + "\n}\n")
+	text.WriteString(block + "\n}\n")
 	require.NoError(t, os.WriteFile(filepath.Join(s.Dir, "nginx.conf"), []byte(text.String()), 0o600))
 	s.start(t, "nginx", "-p", s.Dir, "-c", "nginx.conf", "-e", "stderr")
 	t.Cleanup(func() {

@@ -35,7 +35,7 @@ spec:
           {{- include "wick.encoding" $values | nindent 10 }}
           args:
             - node
-            - --cluster=/etc/wick/wick.$(POD_NAME).{{ .Release.Name }}-members.cluster
+            - --cluster=/etc/wick/member.cluster
             - --data=/var/lib/wick/node
           env:
             - name: POD_NAME
@@ -51,7 +51,11 @@ spec:
               sleep: {seconds: 5}
           volumeMounts:
             - {name: data, mountPath: /var/lib/wick}
-            - {name: cluster-files, mountPath: /etc/wick, readOnly: true}
+            # Only its own file, or a member that was removed could come back as any other.
+            - name: cluster-files
+              mountPath: /etc/wick/member.cluster
+              subPathExpr: wick.$(POD_NAME).{{ .Release.Name }}-members.cluster
+              readOnly: true
             {{- range .Values.volumeMounts }}
             - {{ toJson . }}
             {{- end }}
