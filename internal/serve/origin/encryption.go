@@ -21,8 +21,8 @@ import (
 var errKeysUnreadable = &refusal{http.StatusInternalServerError, "no_keys", drm.ErrNoWrappingKey.Error(), ""}
 
 // keysIn gives the keys that the request's path names in a title, which are nil if it is clear, or fails with errNoTitle.
-func (x *exchange) keysIn(title *media.Title) (*drm.Set, error) {
-	tag := x.file.KeyTag
+func (x *exchange) keysIn(title *media.Title, file hls.File) (*drm.Set, error) {
+	tag := file.KeyTag
 	if title.Protection == "" && tag == "" {
 		return nil, nil
 	}
@@ -40,9 +40,9 @@ func (x *exchange) keysIn(title *media.Title) (*drm.Set, error) {
 	switch {
 	case keys != nil:
 		return keys, nil
-	case tag != "" || !x.file.IsEntrance():
+	case tag != "" || !file.IsEntrance():
 		return nil, errNoTitle
-	case x.file.Kind == hls.Manifest:
+	case file.Kind == hls.Manifest:
 		return protection.Preferring(cenc.CENC), nil
 	}
 	return protection.Preferring(cenc.CBCS), nil

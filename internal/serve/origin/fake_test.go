@@ -51,6 +51,7 @@ type world struct {
 	silence    time.Duration // how long it takes to fail
 	onBarrier  func()
 	onFetch    func()
+	onAdmit    func()
 	unvouched  error
 	ring       signing.Keyring
 
@@ -70,6 +71,7 @@ func newWorld(t testing.TB, adjust ...func(*Config)) *world {
 		encodeTime: 300 * time.Millisecond,
 		onBarrier:  func() {},
 		onFetch:    func() {},
+		onAdmit:    func() {},
 		ring:       signing.Keyring{{ID: "0000000a", Secret: []byte("a")}},
 		titles:     map[media.TitleID]*media.Title{},
 		records:    map[media.Key]ledger.Record{},
@@ -196,6 +198,7 @@ func (w *world) Guess(_ *media.Plan, g wire.Guess) { w.begun = append(w.begun, g
 func (w *world) TicketKey() []byte { return w.ticketKey }
 
 func (w *world) Admit(_ context.Context, _ *media.Title, v demand.Visitor) wire.Verdict {
+	w.onAdmit()
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.visitors = append(w.visitors, v)

@@ -1,6 +1,7 @@
 package origin
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"fmt"
 	"io"
@@ -27,7 +28,7 @@ func (x *exchange) serveMultivariant() error {
 	if tiers == 0 {
 		x.w.Header().Set(hls.RevisionHeader, strconv.Itoa(x.title.ID.Revision()))
 		admitted, err := x.admit()
-		if err != nil {
+		if err := cmp.Or(x.permitAgain(true), err); err != nil {
 			return err
 		}
 		if x.title.Plan.Shortens(admitted) {
@@ -143,4 +144,12 @@ func (x *exchange) segmentFile(digest media.Digest, saved body) (file, error) {
 	content, hash := body{boxed: boxed}, sha256.New()
 	_, err = io.Copy(hash, content.reader())
 	return file{mp4Types[kind], immutable, media.Digest(hash.Sum(nil)), content}, err
+}
+
+// multivariantOf is the relative URL of the requested playlist or manifest in another revision. A manifest that is reached
+// from another folder must name its own.
+func (x *exchange) multivariantOf(id media.TitleID) string {
+	file := x.file
+	file.Based = file.Kind == hls.Manifest
+	return offer.FolderOf(id) + file.Name()
 }

@@ -11,7 +11,7 @@
 // # The path of a request
 //
 // Origin.ServeHTTP makes an exchange, which holds one request's state. It checks access (access.go), and finds the
-// title and the track (title.go, track.go). A multivariant playlist admits the viewer and gives it a ticket
+// title and the track (permission.go, track.go). A multivariant playlist admits the viewer and gives it a ticket
 // (files.go, tickets.go). A request for a segment becomes a delivery (segment.go), which takes these steps:
 //
 //  1. It finds the segment's record in the ledger, or has package demand order an encode.
@@ -189,14 +189,10 @@ func (o *Origin) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 // exchange is one request that may be answered.
 type exchange struct {
 	*Origin
+	permission
 	w       http.ResponseWriter
 	r       *http.Request
 	arrived time.Time
-	until   time.Time // when its URL stops working; zero if it never does
-	terms   signing.Terms
-	file    hls.File
-	title   *media.Title
-	keys    *drm.Set // nil unless the title is protected
 	ticket  signedTicket
 	logged  accesslog.Entry
 	// etagPrefix lets a browser return its ticket.
@@ -213,25 +209,19 @@ func (x *exchange) serve() error {
 	if err := x.outwaitRestart(); err != nil {
 		return err
 	}
-	file, err := x.authorize()
-	if err != nil {
-		return err
-	}
-	x.file = file
-	if err := x.findTitle(); err != nil {
+	if err := x.permitOnArrival(); err != nil {
 		return err
 	}
 	x.ticket = x.checkTicket(x.r.URL.Query().Get(offer.TicketParameter))
-	if file.Kind == hls.Steering {
-		return x.serveSteering()
-	}
 	if err := x.findFile(); err != nil {
 		return err
 	}
-	if file.Kind.IsStill() {
+	if x.file.Kind.IsStill() {
 		return x.serveStills()
 	}
-	switch file.Kind {
+	switch x.file.Kind {
+	case hls.Steering:
+		return x.serveSteering()
 	case hls.MasterPlaylist, hls.Manifest:
 		return x.serveMultivariant()
 	case hls.MediaPlaylist:
@@ -241,31 +231,4 @@ func (x *exchange) serve() error {
 	default:
 		return x.serveSegment(x.file.Key)
 	}
-}
-
-// authorize returns the file that the request names, if its URL gives the right to it.
-func (x *exchange) authorize() (file hls.File, err error) {
-	path := x.r.URL.Path
-	if !strings.HasPrefix(path, signing.Root) {
-		file, ok := hls.ParsePath(path)
-		if !ok {
-			return file, errNoPath
-		}
-		return file, nil
-	}
-	err = x.lookUp(signing.ErrUnknownKey, func() (bool, error) {
-		ring, err := x.cfg.Keys()
-		if err != nil {
-			return false, err
-		}
-		file, x.until, err = ring.Check(path, time.Now())
-		if errors.Is(err, signing.ErrUnknownKey) {
-			return false, nil
-		}
-		return true, err
-	})
-	if err == nil {
-		x.terms = signing.TermsOf(path)
-	}
-	return file, err
 }

@@ -4,8 +4,6 @@ import (
 	"context"
 	"net/http"
 	"time"
-
-	"github.com/wick-cluster/wick/internal/serve/demand"
 )
 
 // A node answers viewers from its own copy of the ledger, which may lag. The two kinds of stale answer are
@@ -24,34 +22,3 @@ var (
 	ErrSuperseded    error = &refusal{http.StatusServiceUnavailable, "superseded", "this node is out of service", "1"}
 	ErrAwaitsRestore error = &refusal{http.StatusServiceUnavailable, "awaits_restore", "the cluster was recovered, and waits for its backup; wick status has the cause", "10"}
 )
-
-// search looks for something in the local ledger.
-type search func() (found bool, err error)
-
-// underReadLease searches the ledger once the node holds a read lease. Every check of a title or a key goes through it.
-func (x *exchange) underReadLease(until time.Time, look search) (found bool, err error) {
-	if err := x.cfg.AwaitReadLease(x.r.Context(), until); err != nil {
-		return false, err
-	}
-	return look()
-}
-
-// lookUp returns missing if a search finds nothing. The ledger may be behind an import or a new
-// key, so a miss counts only after a barrier.
-func (x *exchange) lookUp(missing error, look search) error {
-	until := x.arrived.Add(demand.RefuseAfter)
-	if found, err := x.underReadLease(until, look); found || err != nil {
-		return err
-	}
-	ctx, cancel := context.WithDeadline(x.r.Context(), until)
-	defer cancel()
-	current := x.cfg.Consensus.Barrier(ctx) == nil
-	switch found, err := x.underReadLease(until, look); {
-	case found || err != nil:
-		return err
-	case current:
-		return missing
-	default:
-		return errNoMajority
-	}
-}

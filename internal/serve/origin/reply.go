@@ -26,6 +26,9 @@ var (
 	byteRanges = []string{"bytes"}
 )
 
+// year is the longest that a cache may keep anything.
+const year = 365 * 24 * time.Hour
+
 const methods = "GET, HEAD, OPTIONS"
 
 func answerPreflight(w http.ResponseWriter) {
@@ -105,12 +108,16 @@ func (x *exchange) send(f file) {
 	h := w.Header()
 	h["Content-Type"] = f.contentType
 	h["X-Content-Type-Options"] = noSniffing // some files hold users' text
-	h["Cache-Control"] = f.caching.header(x.until)
+	until := x.until
+	if time.Until(until) > year {
+		until = time.Now().Add(year)
+	}
+	h["Cache-Control"] = f.caching.header(until)
 	secondPath := x.byNumber || x.file.Ticketed
 	if f.caching == immutable && secondPath {
 		h["Cache-Control"] = neverStore
-	} else if f.caching == immutable && !x.until.IsZero() {
-		h.Set("Expires", x.until.UTC().Format(http.TimeFormat)) // stays true behind a cache that sends no Age
+	} else if f.caching == immutable && !until.IsZero() {
+		h.Set("Expires", until.UTC().Format(http.TimeFormat)) // stays true behind a cache that sends no Age
 	}
 	tag := []string{"title:" + string(x.title.ID.Base())}
 	h["Cache-Tag"], h["Surrogate-Key"] = tag, tag // by which CDNs purge

@@ -64,7 +64,7 @@ func (x *exchange) serveSegment(key media.Key) error {
 		cancel()
 	}
 	mustAnswerNow := err != nil || d.starts
-	if err := cmp.Or(x.stillPlays(mustAnswerNow), err); err != nil {
+	if err := cmp.Or(x.permitAgain(mustAnswerNow), err); err != nil {
 		return err
 	}
 

@@ -136,7 +136,7 @@ func (x *exchange) hasStill(rung stills.Rung) bool {
 
 func (x *exchange) sendStill(rung stills.Rung) error {
 	still, err := x.makeStill(rung)
-	if err := cmp.Or(x.stillPlays(false), refusalOfStill(err)); err != nil {
+	if err := cmp.Or(x.permitAgain(false), refusalOfStill(err)); err != nil {
 		return err
 	}
 	if x.file.Kind != hls.IFrame {

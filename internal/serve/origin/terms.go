@@ -3,30 +3,12 @@ package origin
 import (
 	"net/http"
 	"slices"
-	"time"
 
 	"github.com/wick-cluster/wick/internal/media"
 	"github.com/wick-cluster/wick/internal/serve/offer"
 )
 
 var errTooHigh = &refusal{http.StatusForbidden, "forbidden", "the URL's signature does not allow so large a picture", ""}
-
-// mayPlay reports whether the request may have a revision or a track now. No preview opens what is withdrawn or expired.
-func (x *exchange) mayPlay(title *media.Title) bool {
-	if x.terms.Preview {
-		return title.Warmable(time.Now())
-	}
-	return title.Plays(time.Now()) && !title.Staged
-}
-
-// entrance finds the revision that a new viewer of a title gets: the newest, unless that is staged.
-func (x *exchange) entrance(id media.TitleID) (*media.Title, bool, error) {
-	newest, found, err := x.cfg.Ledger.Current(id)
-	if !found || x.terms.Preview || newest.Live == "" {
-		return newest, found, err
-	}
-	return x.cfg.Ledger.Title(newest.Live)
-}
 
 // checkHeight refuses every file of a rung that the URL's terms leave out, since its path is easy to guess.
 func (x *exchange) checkHeight(r media.Rendition) error {

@@ -47,6 +47,7 @@ func TestOnlyAPathWithAHashedNameIsCacheable(t *testing.T) {
 			require.Equal(t, bodyOf(first.Key(media.R720, 3)), w.get(root+"film/720p/3.m4s").Body.Bytes())
 			require.Equal(t, neverStore, w.get(root + "film/master-480p.m3u8").Header()["Cache-Control"])
 			requireRefusal(t, http.StatusNotFound, w.get(path.Dir(folder)+"/master.m3u8"))
+			requireRefusal(t, http.StatusNotFound, w.get(path.Dir(folder)+"/steering.json"))
 			requireRefusal(t, http.StatusNotFound, w.get(root+string(second.Content())+"/720p/3.m4s"))
 		}
 	})
