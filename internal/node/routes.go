@@ -32,7 +32,7 @@ func (n *node) routes() http.Handler {
 		OnUnknown: probes.Missed, AccessLog: accessLog, Restarted: n.Restarted,
 		Ledger: n.ledger, Consensus: n.consensus, AwaitReadLease: n.mayAnswerViewers, Demand: n.demand, Copies: n.copies, Encoder: n.encoder, Stills: n.stills,
 		Keys: n.signingKeys(), Vault: drm.NewVault(n.ledger), Access: n.Access, Spool: origin.Spool{Dir: n.Dir, Free: n.spare},
-		Limits: n.Limits, OnStart: history.Add, OnSetback: history.AddSetback, Log: n.Log, Metrics: n.metrics,
+		LendLease: n.readLease.Lend, Limits: n.Limits, OnStart: history.Add, OnSetback: history.AddSetback, Log: n.Log, Metrics: n.metrics,
 	})
 	mux := http.NewServeMux()
 	viewers := home.Teach(n.Self, n.copies.HomeOf, media)

@@ -229,3 +229,11 @@ func TestWhatIsKeptTellsOfAnExpiryThatWasSetSince(t *testing.T) {
 	require.Equal(t, []string{until.Format(http.TimeFormat)}, kept.Header.Values("Expires"))
 	require.Equal(t, []string{"public, must-revalidate, immutable"}, kept.Header.Values("Cache-Control"))
 }
+
+func TestTheCacheServesNothingOnceAWithdrawalHasReturned(t *testing.T) {
+	c := rig.Up(t, rig.Options{Flags: []string{"--public"}})
+	edge, init := startFront(t, c), c.Folder("t00001")+"720p/init.mp4"
+	rig.Await(t, "the cache serves it", func() bool { return edge.Get(init).Header.Get("X-Cache") == "HIT" })
+	require.NoError(t, c.Nodes[0].API.Withdraw(t.Context(), []string{"t00001"}))
+	require.Equal(t, http.StatusNotFound, edge.Get(init).Status)
+}

@@ -7,7 +7,6 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -61,7 +60,6 @@ func TestALicensedTitleFromEmbargoToTakedown(t *testing.T) {
 	get(follow(t, get(strings.Replace(public, "master.m3u8", "thumbnails.vtt", 1)), ".jpg"))
 
 	rig.Await(t, "the title is withdrawn", func() bool { return c.Nodes[0].API.Withdraw(t.Context(), []string{"film"}) == nil })
-	time.Sleep(allowedFor)
 	for _, path := range fetched {
 		require.Equal(t, http.StatusNotFound, edge.Get(path).Status, path)
 	}

@@ -8,7 +8,6 @@ import (
 	"regexp"
 	"slices"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -58,7 +57,6 @@ func TestProtectionTakesClearURLsOutOfTheCache(t *testing.T) {
 		for _, n := range c.Nodes {
 			require.Equal(t, http.StatusNotFound, n.Get(segment).Status)
 		}
-		time.Sleep(allowedFor)
 		require.Equal(t, http.StatusNotFound, edge.Get(segment).Status)
 
 		init, segment = openingPaths(t, c.Nodes[1], title+"master.m3u8")

@@ -65,6 +65,7 @@ type Keeper struct {
 
 	lease  atomic.Pointer[lease] // nil until the first renewal
 	grants grants
+	loan   loan
 	// cachedLength spares every viewer's request the decoding of the setting.
 	cachedLength atomic.Pointer[Length]
 

@@ -415,3 +415,16 @@ func TestATakedownThatHasReturnedHoldsThroughRandomFaults(t *testing.T) {
 		})
 	}
 }
+
+func TestATakedownWaitsUntilNoCacheGoesByAnEarlierAnswer(t *testing.T) {
+	simulate(t, member.Newest, func(t *testing.T, c *cluster) {
+		const loan = 2 * time.Second
+		require.True(t, c.nodes[4].Lend(loan))
+		assert.Equal(t, loan, c.takeDown(withdrawal))
+		assert.Zero(t, c.takeDown(revocation))
+
+		c.cut(4)
+		time.Sleep(c.nodes[4].Left() - loan/2)
+		assert.False(t, c.nodes[4].Lend(loan), "a takedown waits only for its lease")
+	})
+}

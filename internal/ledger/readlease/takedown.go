@@ -91,30 +91,35 @@ func (k *Keeper) assumeLeases(ctx context.Context) (leaseList, error) {
 	return list, nil
 }
 
-// awaitNode reports whether a node confirms that it has applied an index, within the given time.
+// awaitNode reports whether a node confirms that it has applied an index, within the given time. If so, it also
+// waits out the node's loan.
 func (k *Keeper) awaitNode(ctx context.Context, id member.ID, index member.LogIndex, patience time.Duration) bool {
-	ctx, cancel := context.WithTimeout(ctx, patience)
+	asking, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	for !k.confirms(ctx, id, index) {
-		if !sleep.For(ctx, checkEvery) {
+	for {
+		lent, confirmed := k.confirms(asking, id, index)
+		if confirmed {
+			sleep.For(ctx, lent)
+			return true
+		}
+		if !sleep.For(asking, checkEvery) {
 			return false
 		}
 	}
-	return true
 }
 
-func (k *Keeper) confirms(ctx context.Context, id member.ID, index member.LogIndex) bool {
+func (k *Keeper) confirms(ctx context.Context, id member.ID, index member.LogIndex) (lent time.Duration, confirmed bool) {
 	if id == givenUp {
-		return false
+		return 0, false
 	}
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	state, err := k.reach(id).progress(ctx, index)
-	return err == nil && state.History == k.Consensus.History() && state.Applied >= index
+	return state.Lent, err == nil && state.History == k.Consensus.History() && state.Applied >= index
 }
 
 // progress answers once this node has applied an index, or ctx has ended.
 func (k *Keeper) progress(ctx context.Context, awaited member.LogIndex) (progress, error) {
 	k.awaitApplied(ctx, awaited)
-	return progress{History: k.Consensus.History(), Applied: k.Ledger.Applied(), Decided: k.decided()}, nil
+	return progress{History: k.Consensus.History(), Applied: k.Ledger.Applied(), Decided: k.decided(), Lent: k.loan.left()}, nil
 }

@@ -44,6 +44,8 @@ type progress struct {
 	History member.History  `cbor:"1,keyasint"`
 	Applied member.LogIndex `cbor:"2,keyasint"`
 	Decided member.LogIndex `cbor:"3,keyasint"`
+	// Lent is how much longer a cache may go by what the node said before.
+	Lent time.Duration `cbor:"20,keyasint,omitempty"`
 }
 
 // New returns the Keeper of a node that has just started, and serves the other nodes' calls.

@@ -26,6 +26,9 @@ const (
 	mostWaited = demand.RefuseAfter - wire.SlightHoldUp
 	// onlySavedHeader marks a request that came through the front's cache, where none may wait.
 	onlySavedHeader = "X-Wick-Only-Saved"
+	// cacheTrustsFor is how long that cache may serve a title after a node has allowed it: under 2 s by the
+	// proxy_cache_valid of deploy/nginx.conf, the 100 ms that it waits for the answer, and some slack.
+	cacheTrustsFor = 2250 * time.Millisecond
 
 	handBackAfter = 200 * time.Millisecond
 	// outOfTouch is longer than a node that works goes without word of a majority.
@@ -34,8 +37,8 @@ const (
 
 // No viewer gets these. The front sends the request again.
 var (
-	errHandedBack = &refusal{http.StatusTooEarly, "", "this node may be cut off: ask another", ""}
-	errNotSaved   = &refusal{http.StatusGatewayTimeout, "", "the segment is not saved: ask again around the cache", ""}
+	errHandedBack  = &refusal{http.StatusTooEarly, "", "this node may be cut off: ask another", ""}
+	errAroundCache = &refusal{http.StatusGatewayTimeout, "", "ask again around the cache", ""}
 )
 
 // arrival is when a request reached the front, or else this node. Its deadlines count from then.
@@ -48,6 +51,15 @@ func arrival(r *http.Request) time.Time {
 	return time.Now().Add(-min(elsewhere, mostWaited))
 }
 
+// lendToCache has takedowns wait until the cache has forgotten this request's answer. If the node's lease does not
+// last that long, it turns the request back.
+func (x *exchange) lendToCache() error {
+	if x.r.Header[onlySavedHeader] == nil || x.cfg.LendLease == nil || x.cfg.LendLease(cacheTrustsFor) {
+		return nil
+	}
+	return errAroundCache
+}
+
 // checkOnlySaved turns back a request that came through the cache, if it would have to wait for an encode.
 func (x *exchange) checkOnlySaved(key media.Key) error {
 	if x.r.Header[onlySavedHeader] == nil {
@@ -55,7 +67,7 @@ func (x *exchange) checkOnlySaved(key media.Key) error {
 	}
 	_, saved, err := x.cfg.Ledger.Record(key)
 	if err == nil && !saved {
-		return errNotSaved
+		return errAroundCache
 	}
 	return err
 }

@@ -96,6 +96,8 @@ type Config struct {
 	Copies         Copies
 	Encoder        Encoder
 	Stills         *stills.Maker
+	// LendLease, if set, notes that a cache will go by the next answer for some time, or refuses that.
+	LendLease func(time.Duration) bool
 	// Keys gives the keys of signed URLs, as signing.Follow does.
 	Keys func() (signing.Keyring, error)
 	// Vault reads the keys of protected titles.
@@ -181,7 +183,7 @@ func (o *Origin) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if err != nil {
 		x.refuse(err)
 	}
-	if !errors.Is(err, errNotSaved) { // the same request is about to come again
+	if !errors.Is(err, errAroundCache) { // the same request is about to come again
 		x.logRequest()
 	}
 }

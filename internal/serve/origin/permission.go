@@ -32,6 +32,9 @@ func (x *exchange) permit(leaseBy time.Time) (p permission, err error) {
 	if err := x.cfg.AwaitReadLease(x.r.Context(), leaseBy); err != nil {
 		return p, err
 	}
+	if err := x.lendToCache(); err != nil {
+		return p, err
+	}
 	p, err = x.readURL()
 	if err != nil {
 		return p, err
