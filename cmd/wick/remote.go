@@ -45,10 +45,10 @@ func remoteCommand(cmd *cobra.Command, run func(cmd *cobra.Command, args []strin
 		}
 		client, err := r.connect(cmd.Context())
 		if err == nil {
-			client.OnUnconfirmed = func(nodes []string) {
-				fmt.Fprintf(cmd.ErrOrStderr(), "Not confirmed by %s. A node that is not upgraded yet, and is cut off, goes on without this change until it rejoins.\n", strings.Join(nodes, ", "))
-			}
+			var unconfirmed error
+			client.OnUnconfirmed = func(nodes []string) { unconfirmed = notConfirmedBy(nodes) }
 			err = run(cmd, args, client)
+			err = cmp.Or(err, unconfirmed)
 		}
 		if errors.Is(err, api.ErrInClear) {
 			return fmt.Errorf("%w: give --cluster or an https --server, or --token-in-clear if you trust this network", err)
@@ -59,6 +59,12 @@ func remoteCommand(cmd *cobra.Command, run func(cmd *cobra.Command, args []strin
 		return err
 	}
 	return cmd
+}
+
+// notConfirmedBy fails a takedown that nodes of release 0.4 may lack. They hold no read lease, so no wait would
+// make it final, and a script must not go on to purge its CDN.
+func notConfirmedBy(nodes []string) error {
+	return fmt.Errorf("the change was made, but does not hold at %s yet: a node of release 0.4 serves on while it is cut off, so stop it, or repeat the command once it is back", strings.Join(nodes, ", "))
 }
 
 // connect gives a client that goes on at another node if its own fails.

@@ -98,3 +98,12 @@ func TestARemovalDrainsNoNodeAgainThatWasPutBackInService(t *testing.T) {
 		})
 	}
 }
+
+func TestATakedownThatANodeMayLackFails(t *testing.T) {
+	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		fmt.Fprint(w, `{"place": "1-7", "ids": ["film"], "unconfirmed": ["n3"]}`)
+	}))
+	defer node.Close()
+	_, err := execute("catalog", "withdraw", "film", "--server", node.URL)
+	require.ErrorContains(t, err, "does not hold at n3")
+}

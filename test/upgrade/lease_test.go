@@ -35,7 +35,6 @@ func TestReadLeasesWorkUnderACoordinatorOfTheLastRelease(t *testing.T) {
 	paused.Pause()
 	said, err := today(t, upgraded, "catalog", "withdraw", "t00001")
 	require.NoError(t, err, said)
-	require.NotContains(t, said, "Not confirmed")
 	require.Equal(t, http.StatusOK, upgraded.Get(kept).Status)
 
 	rig.Kill(old, upgraded)

@@ -26,7 +26,7 @@ func TestANodeThatIsNotUpgradedYetServesNothingThatWasTakenDown(t *testing.T) {
 	old.Kill()
 	c.Coordinator(upgraded...)
 	said, err := today(t, upgraded[0], "catalog", "withdraw", "t00001")
-	require.NoError(t, err, said)
+	require.Error(t, err, said)
 	require.Contains(t, said, old.ID, "the answer names the node that lacks it")
 	rig.Kill(upgraded...)
 

@@ -15,7 +15,7 @@ const (
 	// leaderPatience is how long a takedown looks for a leader that can list the leases.
 	leaderPatience = 30 * time.Second
 	// oldReleasePatience is how long a takedown waits for a node that holds no leases.
-	oldReleasePatience = 500 * time.Millisecond
+	oldReleasePatience = 3 * time.Second
 )
 
 // AwaitTakedown returns once no node answers without the decisions that were committed before the call.
