@@ -3,11 +3,14 @@ package main
 import (
 	"cmp"
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -68,6 +71,7 @@ on it. One that was removed joins again, under new ids, once its nodes' folders 
 		if elsewhere && file.Shared {
 			return errors.New(`the machines of this cluster still share one file: run "wick secret rotate" first`)
 		}
+		lacksTLS := false
 		// Nodes that have joined start without asking: the cluster may need them for its majority.
 		replacesOne := slices.ContainsFunc(file.Members, func(m member.Member) bool { return slices.Contains(replace, m.ID.String()) })
 		if elsewhere || replacesOne || !listsAll(file, newcomers) || wereRemoved(cmd.Context(), file, cfg, server) {
@@ -84,6 +88,10 @@ on it. One that was removed joins again, under new ids, once its nodes' folders 
 			if err != nil {
 				return err
 			}
+			lacksTLS = !flags.Changed("tls-cert") && speaksTLS(cmd.Context(), client.Server())
+			if lacksTLS && !elsewhere {
+				return errors.New(`nothing was changed, since this node would take tokens in clear that the others refuse: give --tls-cert and --tls-key, or --tls-cert ""`)
+			}
 			file.Members, err = enrol(cmd, client, newcomers, replace)
 			if err != nil {
 				return err
@@ -94,7 +102,11 @@ on it. One that was removed joins again, under new ids, once its nodes' folders 
 		}
 		if elsewhere {
 			own := clusterfile.MachinePath(cfg.ClusterFile, cfg.Host)
-			fmt.Fprintf(cmd.OutOrStdout(), "Copy %s to the machine, and run there:\n\n  wick up --cluster %s --host %s\n", own, own, cfg.Host)
+			command := append([]string{"wick", "up", "--cluster", own, "--host", cfg.Host}, cfg.NodeFlags...)
+			if lacksTLS {
+				command = append(command, "--tls-cert", "CERT_FILE", "--tls-key", "KEY_FILE")
+			}
+			fmt.Fprintf(cmd.OutOrStdout(), "Copy %s to the machine, and run there:\n\n  %s\n", own, forShell(command))
 			return nil
 		}
 		cfg.Joined = true
@@ -102,6 +114,34 @@ on it. One that was removed joins again, under new ids, once its nodes' folders 
 		return local.Up(cmd.Context(), cfg)
 	}
 	return cmd
+}
+
+// speaksTLS reports whether the node at a URL has a certificate, whoever has signed that.
+func speaksTLS(ctx context.Context, server string) bool {
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	_, address, _ := strings.Cut(server, "://")
+	conn, err := new(tls.Dialer).DialContext(ctx, "tcp", address)
+	if err != nil {
+		_, unverified := errors.AsType[*tls.CertificateVerificationError](err)
+		return unverified
+	}
+	_ = conn.Close() // nothing was sent
+	return true
+}
+
+var plainWord = regexp.MustCompile(`^[\w@%+=:,./-]+$`)
+
+// forShell writes a command so that it can be pasted.
+func forShell(command []string) string {
+	var words []string
+	for _, word := range command {
+		if !plainWord.MatchString(word) {
+			word = "'" + strings.ReplaceAll(word, "'", `'\''`) + "'"
+		}
+		words = append(words, word)
+	}
+	return strings.Join(words, " ")
 }
 
 // saveJoined writes the operator's file and the new machine's. While the secret is shared, a machine can't do without it.

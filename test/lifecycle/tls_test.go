@@ -8,6 +8,7 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/pem"
+	"fmt"
 	"io"
 	"net"
 	"net/http"
@@ -79,4 +80,17 @@ func TestTheHTTPPortTakesACertificateAndItsRenewal(t *testing.T) {
 
 	client.HTTP = writeCertificate(t, folder)
 	rig.Await(t, "the new certificate is served", func() bool { return client.Ready(t.Context()) == nil })
+}
+
+func TestAMachineDoesNotJoinWithoutTheOthersTLS(t *testing.T) {
+	rig.Parallel(t)
+	folder := t.TempDir()
+	writeCertificate(t, folder)
+	c := rig.Up(t, rig.Options{Flags: []string{"--tls-cert", filepath.Join(folder, "cert.pem"), "--tls-key", filepath.Join(folder, "key.pem")}})
+	join := func(host string, more ...string) []string {
+		return append([]string{"join", "--cluster", clusterFile(c), "--host", host, "--port", fmt.Sprint(rig.Ports(t))}, more...)
+	}
+	require.Contains(t, wick(t, join("127.0.0.8", "--remote", "--source-prefix", "/new films")...),
+		"--host 127.0.0.8 '--source-prefix=/new films' --tls-cert CERT_FILE --tls-key KEY_FILE\n")
+	require.Contains(t, refused(t, join("127.0.0.9", "--data", t.TempDir())...), "give --tls-cert")
 }
