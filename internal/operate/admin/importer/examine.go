@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/wick-cluster/wick/internal/contain"
 	"github.com/wick-cluster/wick/internal/encode"
 	"github.com/wick-cluster/wick/internal/encode/layout"
 	"github.com/wick-cluster/wick/internal/encode/recipe"
@@ -78,7 +79,7 @@ func (r *Import) examine(ctx context.Context, rows []catalog.Row) ([]finding, er
 
 func (r *Import) examineOne(ctx context.Context, row *catalog.Row, look func(context.Context, *finding) error) finding {
 	f := finding{Row: row}
-	f.err = look(source.Confine(ctx, r.Confined), &f)
+	f.err = contain.Run(func() error { return look(source.Confine(ctx, r.Confined), &f) })
 	if own, is := errors.AsType[ownError](f.err); is {
 		f.err, f.ownFault = nil, own.refuse(f.ID)
 	}
