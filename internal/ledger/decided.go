@@ -111,6 +111,8 @@ type TitleState struct {
 	Warm      bool // an operator has asked for it to be wholly saved
 	// Ended says that an operator deleted the whole title in this ledger. Tombstones that were merged never prove that.
 	Ended bool
+	// Missing says that it has no revision, though nobody deleted it. See merge.Title.Missing.
+	Missing bool
 	// Availability is the title's, or what it will have once it is imported.
 	Availability media.Availability
 }
@@ -160,6 +162,11 @@ func titleStateOf(db reader, id media.TitleID) (s TitleState, err error) {
 		var merged mergedTitle
 		merged, _, err = lookup(db, idKey(spaceMerged, id.Base()), decodeAs[mergedTitle])
 		s.Ended = merged.At.Media != listed.Decided.Media
+	}
+	if s.Current == nil && listed != firstListing && err == nil {
+		var title *titleView
+		title, err = readTitle(db, nil, id.Base())
+		s.Missing = title.Missing()
 	}
 	for deleted := true; deleted && err == nil; { // a merge may have brought the tombstone of a later revision
 		deleted, err = isDeleted(db, s.Next)

@@ -8,11 +8,11 @@ import (
 
 // A title is disputed while two logs have decided one of its values differently, in an unknown order.
 // The stricter value acts meanwhile. The dispute holds the index at which each such value was merged,
-// and ends when an operator has decided them all.
+// and ends when an operator has decided them all. A title whose live revision is missing counts as disputed too.
 
-func (d *catalogTxn) noteDispute(title merge.Title, at Decisions) {
+func (d *catalogTxn) noteDispute(title merge.Title, mediaDisputed bool, at Decisions) {
 	dispute := Decisions{
-		Media: indexIf(title.CurrentDisputed(), at.Media), Withdrawn: indexIf(title.AccessDisputed(), at.Withdrawn),
+		Media: indexIf(mediaDisputed, at.Media), Withdrawn: indexIf(title.AccessDisputed(), at.Withdrawn),
 		From: indexIf(title.From.Disputed(), at.From), Until: indexIf(title.Until.Disputed(), at.Until),
 		Protection: indexIf(title.Protection.Disputed(), at.Protection), Held: indexIf(title.Held.Disputed(), at.Held),
 	}

@@ -22,7 +22,7 @@ type Edit struct {
 	Warm *bool `cbor:"10,keyasint,omitzero"`
 	// Protection is empty to let the title play in clear again.
 	Protection *media.Protection `cbor:"11,keyasint,omitzero"`
-	// Held stages the revisions after the one that it names, or promotes them if it is empty. See held.go.
+	// Held stages the revisions after the one that it names, or promotes them if it is empty. See air.go.
 	Held *media.TitleID `cbor:"12,keyasint,omitzero"`
 }
 

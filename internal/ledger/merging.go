@@ -79,36 +79,96 @@ func (d *catalogTxn) mergeTitle(incoming merge.Title, list terms, order *merge.O
 	if err != nil {
 		return err
 	}
-	joined := own.Join(incoming, order)
-	if Same(joined, own.Title) {
-		return nil
+	m := &titleMerge{catalogTxn: d, own: own, listing: own.listing, current: own.current}
+	if d.version >= member.Version7 {
+		err = m.run(incoming.Upgraded(), order)
+	} else {
+		m.joined = own.Join(incoming, order)
+		err = m.runVersion6()
 	}
-	m := &titleMerge{catalogTxn: d, own: own, joined: joined, listing: own.listing, current: own.current}
-	for _, step := range []func() error{m.applyTombstones, m.relocate, m.addRevisions, m.deleteUnlistedTracks, m.describe} {
-		if err := step(); err != nil {
-			return err
-		}
-	}
-	m.writeValues()
 	result.Added += m.added
-	return nil
+	return err
 }
 
 // titleMerge brings the store from what the ledger had of a title to what the join gave.
 type titleMerge struct {
 	*catalogTxn
-	own        *titleView
-	joined     merge.Title
-	listing    listing      // as it will be
-	current    *media.Title // the same, or nil if there is none
-	added      int
-	renumbered bool
+	own     *titleView
+	joined  merge.Title
+	listing listing      // as it will be
+	current *media.Title // the same, or nil if there is none
+	added   int
+	// redecided has the media count as decided by this entry, so that no request that saw them before it
+	// reaches another revision than it meant.
+	redecided bool
+}
+
+func (m *titleMerge) run(incoming merge.Title, order *merge.Order) error {
+	if err := m.own.readAiring(m); err != nil {
+		return err
+	}
+	m.joined = m.own.Join(incoming, order)
+	if Same(m.joined, m.own.Title) && !m.own.isHeadless() {
+		return nil
+	}
+	replaced := slices.Concat(m.own.replaced(), incoming.Replaced(order))
+	choice, sure := m.joined.Choose(m.own.choice(), replaced, order)
+	addRevisions := func() error { return m.addRevisions(choice.Newest) }
+	raise := func() error { return m.raise(choice.Newest) }
+	if err := inTurn(m.applyTombstones, m.relocate, m.reseat, addRevisions, m.reseat, raise, m.deleteUnlistedTracks, m.describe); err != nil {
+		return err
+	}
+
+	stored, err := m.withoutLeftOut()
+	if err != nil {
+		return err
+	}
+	choice, _ = stored.Choose(m.own.choice(), replaced, order)
+	availability := m.joined.Availability()
+	availability.Held, err = m.writeAiring(choice.Live)
+	if availability.Held != "" {
+		m.joined.Live = m.joined.LiveDecisions()
+	}
+	wasStaged := availability.Held != "" || m.joined.KnowsStaging()
+	m.listing.Decided.Held = indexIf(wasStaged, m.applied)
+	m.redecided = m.redecided || wasStaged
+	if !m.writeValues(availability) {
+		return err
+	}
+	if m.current != nil {
+		m.noteDispute(m.joined, !sure, m.listing.Decided)
+	} else {
+		m.noteDispute(merge.Title{ID: m.own.ID}, !sure, m.listing.Decided) // its other values can't be set yet
+	}
+	return err
+}
+
+// withoutLeftOut is the joined title, less the revisions that got no number.
+func (m *titleMerge) withoutLeftOut() (merge.Title, error) {
+	numbered := map[merge.Content]bool{}
+	err := eachLiving(m, m.own.ID, func(revision *media.Title) bool {
+		numbered[revision.Content()] = true
+		return true
+	})
+	title := m.joined
+	title.Revisions = slices.DeleteFunc(slices.Clone(title.Revisions), func(r merge.Revision) bool { return !numbered[r.Content] })
+	return title, err
+}
+
+// inTurn runs steps until one fails.
+func inTurn(steps ...func() error) error {
+	for _, step := range steps {
+		if err := step(); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // applyTombstones deletes the revisions that new tombstones name.
 func (m *titleMerge) applyTombstones() error {
 	for _, revision := range slices.Backward(m.own.Revisions) { // a revision may lend tracks to later ones
-		if !m.joined.HasTombstone(revision.Content) {
+		if _, living := m.joined.Living(revision.Content); living {
 			continue
 		}
 		if m.current != nil && m.current.ID == revision.ID {
@@ -189,8 +249,8 @@ func (m *titleMerge) describe() error {
 	return nil
 }
 
-// writeValues stores the listing, and the decisions behind it.
-func (m *titleMerge) writeValues() {
+// writeValues stores the listing, and the decisions behind it, unless nothing has changed.
+func (m *titleMerge) writeValues(availability media.Availability) (changed bool) {
 	own, joined, at := m.own, m.joined, &m.listing.Decided
 	was := own.merged.At
 	next := mergedTitle{Title: merge.Title{ID: own.ID}}
@@ -202,7 +262,7 @@ func (m *titleMerge) writeValues() {
 	next.Title.Until, next.At.Until = carry(own.Until, joined.Until, was.Until, &at.Until, m.applied)
 	next.Title.Protection, next.At.Protection = carry(own.Protection, joined.Protection, was.Protection, &at.Protection, m.applied)
 	next.Title.Held, next.At.Held = carry(own.Held, joined.Held, was.Held, &at.Held, m.applied)
-	if m.renumbered { // a request that names a revision by its old number must not reach another
+	if m.redecided {
 		at.Media, next.At.Media, next.Title.Current = m.applied, m.applied, joined.Current
 	}
 	if len(joined.Tombstones) > 0 { // what readDeletion had made of the listing must outlast the change
@@ -210,20 +270,19 @@ func (m *titleMerge) writeValues() {
 		next.At.Media, next.At.Withdrawn, next.At.From, next.At.Until = m.applied, m.applied, m.applied, m.applied
 		next.Title.Current, next.Title.Access, next.Title.From, next.Title.Until = joined.Current, joined.Access, joined.From, joined.Until
 	}
-	m.listing.Availability = joined.Availability()
+	next.Title.Live = joined.Live
+	m.listing.Availability = availability
 	if m.listing.Availability.Withdrawn && m.current != nil {
 		m.unpinWithdrawn(m.current.ID)
 	}
 	if m.listing == own.listing {
-		return
+		return false
 	}
 	m.writeListing(own.ID, m.listing)
 	if next.At != (Decisions{}) {
 		m.set(idKey(spaceMerged, own.ID), must(encoding.Marshal(next)))
 	}
-	if m.current != nil {
-		m.noteDispute(joined, m.listing.Decided)
-	}
+	return true
 }
 
 // carry gives what a mergedTitle keeps of one value, and moves the listing's index if the value has changed.

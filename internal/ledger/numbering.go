@@ -13,30 +13,51 @@ import (
 // highest. Two logs may have given one number to two revisions. One that is named by its content can take
 // another. One from release 0.4 or older can't, since its copies and URLs go by its number.
 
-// wanted is the revision that new viewers should get. Where two logs each chose one, the ledger's own stays.
-func (m *titleMerge) wanted() (content merge.Content) {
+// reseat makes the highest living revision the current one, if the listing ends on a deleted one.
+// A listing that ends so stands for a deleted title, and no merge may create that.
+func (m *titleMerge) reseat() error {
 	if m.current != nil {
-		content = m.current.Content()
-		if m.joined.Current.Has(content) {
-			return content
-		}
+		return nil
 	}
-	for _, revision := range slices.Backward(m.joined.Revisions) {
-		_, known := m.own.Living(revision.Content)
-		switch {
-		case known:
-		case m.joined.Current.Has(revision.Content):
-			return revision.Content
-		case content == "":
-			content = revision.Content
-		}
+	err := eachLiving(m, m.own.ID, func(revision *media.Title) bool {
+		m.current = revision
+		return false
+	})
+	if m.current == nil || err != nil {
+		return err
 	}
-	return content
+	stones, err := tombstonesOf(m, m.own.ID, m.listing) // which would no longer find those with higher numbers
+	if err != nil {
+		return err
+	}
+	m.rank(m.current.ID, m.current.Popularity)
+	m.listing.Revision, m.listing.HadSource = m.current.ID.Revision(), false
+	m.writeListing(m.own.ID, m.listing)
+	m.redecided = true
+	return m.addTombstones(m.own.ID, stones...)
+}
+
+// raise gives the highest number to a revision that has a lower one, if it can move.
+func (m *titleMerge) raise(newest merge.Content) error {
+	if m.current == nil || m.current.Content() == newest {
+		return nil
+	}
+	var found *media.Title
+	err := eachLiving(m, m.own.ID, func(revision *media.Title) bool {
+		if revision.Plan.Named && revision.Content() == newest {
+			found = revision
+		}
+		return found == nil
+	})
+	if found == nil {
+		return err
+	}
+	found.Name, found.Popularity = m.current.Name, m.current.Popularity
+	return m.moveAbove(m.listing.Revision, found)
 }
 
 // addRevisions gives the new revisions their numbers. The current one must have the highest.
-func (m *titleMerge) addRevisions() error {
-	wanted := m.wanted()
+func (m *titleMerge) addRevisions(wanted merge.Content) error {
 	news := slices.DeleteFunc(slices.Clone(m.joined.Revisions), func(r merge.Revision) bool {
 		_, known := m.own.Living(r.Content)
 		return known
@@ -70,7 +91,7 @@ func (m *titleMerge) addRevision(revision merge.Revision, leads bool) error {
 	if number == 0 && err == nil {
 		number, err = m.makeRoom(revision.ID, plan.Named)
 	}
-	if number == 0 {
+	if number == 0 || err != nil {
 		return err
 	}
 	title := &media.Title{ID: m.own.ID.At(number), Plan: plan, Name: m.joined.Name.Prefer(""), Popularity: m.joined.Popularity.Prefer(0)}
@@ -144,11 +165,17 @@ func (m *titleMerge) makeRoom(id media.TitleID, movable bool) (int, error) {
 		}
 		inTheWay = append(inTheWay, revision)
 	}
+	return wanted, m.moveAbove(wanted, inTheWay...)
+}
+
+// moveAbove gives revisions, in order, the highest numbers, and none up to the given one. The last becomes the current one.
+func (m *titleMerge) moveAbove(floor int, revisions ...*media.Title) error {
+	id := m.own.ID
 	m.unrank(m.current.ID, m.current.Popularity)
-	for _, revision := range inTheWay {
-		number, err := m.numberFor(id.At(max(wanted, m.listing.Revision)+1), true, true)
+	for _, revision := range revisions {
+		number, err := m.numberFor(id.At(max(floor, m.listing.Revision)+1), true, true)
 		if number == 0 {
-			return 0, cmp.Or(err, refuse(id, errNoNumber))
+			return cmp.Or(err, refuse(id, errNoNumber))
 		}
 		m.remove(idKey(spaceTitle, revision.ID))
 		m.unpin(revision.ID)
@@ -158,8 +185,8 @@ func (m *titleMerge) makeRoom(id media.TitleID, movable bool) (int, error) {
 	}
 	m.rank(m.current.ID, m.current.Popularity)
 	m.writeListing(id, m.listing)
-	m.renumbered = true
-	return wanted, nil
+	m.redecided = true
+	return nil
 }
 
 var errNoNumber = errors.New("it has too many revisions")

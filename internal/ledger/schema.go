@@ -13,6 +13,7 @@ import (
 
 // The first byte of a key says what it holds. Numbers in keys are big-endian, so they sort.
 const (
+	spaceAiring     = 'A' // catalogue id -> airExceptions
 	spaceFiles      = 'F' // catalogue id -> the ids of its deleted revisions' files
 	spaceName       = 'N' // a decision's number -> the first eight bytes of its nonce, once that has left the ring
 	spaceTally      = 'a' // the one tally, which starts with the cluster's version

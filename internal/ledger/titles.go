@@ -104,7 +104,7 @@ func (l *Ledger) readTitle(id media.TitleID) (*media.Title, bool, error) {
 		return l.readNamed(id)
 	}
 	title, known, err := readRevision(l.db, id)
-	if !known || title.Held == "" {
+	if !known {
 		return title, known, err
 	}
 	err = markStaged(l.db, title)

@@ -153,12 +153,32 @@ func (t *titleView) readMedia(db reader) error {
 	}
 	// Where a source lies is decided together with the title's media.
 	for i, plan := range plans {
-		t.Revisions[i].Plan = merge.Decided(merge.Stamp{}, plan)
-		for _, d := range t.Current {
-			t.Revisions[i].Plan = t.Revisions[i].Plan.Join(merge.Decided(d.Stamp, plan), merge.NewOrder(nil))
-		}
+		t.Revisions[i].Plan = decidedWith(t.Current, plan)
 	}
 	return nil
+}
+
+// decidedWith gives a value the stamps of other decisions, or the zero stamp if there are none.
+func decidedWith[T comparable](others merge.Value[merge.Content], value T) merge.Value[T] {
+	decisions := merge.Decided(merge.Stamp{}, value)
+	for _, d := range others {
+		decisions = decisions.Join(merge.Decided(d.Stamp, value), merge.NewOrder(nil))
+	}
+	return decisions
+}
+
+// isHeadless reports whether a title has revisions, and yet counts as deleted. Merges of versions 5 and 6 could leave it so.
+func (t *titleView) isHeadless() bool { return t.current == nil && len(t.Revisions) > 0 }
+
+// replaced lists the revisions that have aired, and that new viewers no longer get.
+func (t *titleView) replaced() (replaced []merge.Content) {
+	live := t.choice().Live
+	for _, r := range t.Revisions {
+		if t.current != nil && t.HasAired(r.Content) && r.Content != live {
+			replaced = append(replaced, r.Content)
+		}
+	}
+	return replaced
 }
 
 // EncodePlan gives a plan as a merge carries it.

@@ -77,7 +77,7 @@ func (c Command) Needs() member.Version {
 	if c.Requires != 0 || len(c.IfFewer) > 0 {
 		version = member.Version7
 	}
-	if c.Merge != nil && slices.ContainsFunc(c.Merge.Titles, func(t merge.Title) bool { return len(t.RestrictedFiles) > 0 }) {
+	if c.Merge != nil && slices.ContainsFunc(c.Merge.Titles, func(t merge.Title) bool { return len(t.RestrictedFiles) > 0 || t.KnowsStaging() }) {
 		version = member.Version7
 	}
 	for _, next := range c.Then {

@@ -16,6 +16,7 @@ type View struct {
 	Head           merge.Stamp
 	Trail          merge.Trail
 	CatalogVersion uint64
+	Version        member.Version // the cluster's
 
 	terms    terms
 	nonces   uint64
@@ -29,7 +30,7 @@ func (l *Ledger) View() (_ *View, err error) {
 	l.writing.Lock() // so that all cursors show the same entry
 	defer l.writing.Unlock()
 	s := l.state.Load()
-	v := &View{CatalogVersion: s.catalogVersion, nonces: s.nonces, settings: s.settings}
+	v := &View{CatalogVersion: s.catalogVersion, Version: s.version, nonces: s.nonces, settings: s.settings}
 	v.terms, err = l.termsOrStandIn()
 	if err != nil {
 		return nil, err
@@ -56,15 +57,27 @@ func (v *View) Close() error { return errors.Join(v.db.close(), v.walks.close())
 // Title is quickest if the ids come in order.
 func (v *View) Title(id media.TitleID) (merge.Title, error) {
 	t, err := readTitle(v.db, v.terms, id)
-	if err != nil {
-		return merge.Title{}, err
+	if err == nil {
+		err = errors.Join(t.readMedia(v.db), t.readAiring(v.db))
 	}
-	return t.Title, t.readMedia(v.db)
+	return t.Title, err
 }
 
-// Restrictions is Title without the media and the names, which it does not read.
+// Lists reports whether the catalogue has a title, with a current revision.
+func (v *View) Lists(id media.TitleID) (bool, error) {
+	listed, listingErr := listingOf(v.db, id)
+	_, found, err := v.db.get(idKey(spaceTitle, id.At(listed.Revision)))
+	return found, errors.Join(listingErr, err)
+}
+
+// Restrictions is what a disk keeps of a title. That leaves out the media and the names, unless a revision was
+// deleted or staged. A tombstone must not travel without the revisions that outlived it, or the title would pass
+// for deleted, nor a staging without the revision that it keeps on air.
 func (v *View) Restrictions(id media.TitleID) (merge.Title, error) {
 	t, err := readTitle(v.db, v.terms, id)
+	if err == nil && v.Version >= member.Version7 && len(t.Tombstones)+len(t.Held) > 0 {
+		return v.Title(id)
+	}
 	return t.Restrictions(), err
 }
 

@@ -127,7 +127,7 @@ func (s *story) checkTitle(n *rig.Node, title string) {
 			s.watch(n, &s.films[current-1])
 		}
 	} else {
-		require.False(s.t, s.knows.HasCurrent(title), "%s has lost %s", n.ID, title)
+		require.Empty(s.t, living, "%s has lost %s", n.ID, title)
 	}
 	require.Equal(s.t, plays, n.Get("/titles/"+title+"/master.m3u8").Status == http.StatusOK, "whether %s plays at %s", title, n.ID)
 

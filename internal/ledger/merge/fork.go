@@ -25,8 +25,8 @@ func (f Fork) Stamps(stamps []Stamp) (renamed []Stamp) {
 	return renamed
 }
 
-// Restrictions renames a source whose titles have only restrictions, as in a disk's file.
-func (f Fork) Restrictions(source Source) Source {
+// Source renames all the stamps of a source.
+func (f Fork) Source(source Source) Source {
 	if f == (Fork{}) {
 		return source
 	}
@@ -40,15 +40,24 @@ func (f Fork) Restrictions(source Source) Source {
 	}
 	renamed.Walk = func(yield func(Title, error) bool) {
 		for title, err := range source.Walk {
-			title.Access = title.Access.renamed(f)
-			title.From = title.From.renamed(f)
-			title.Until = title.Until.renamed(f)
-			if !yield(title, err) {
+			if !yield(title.renamed(f), err) {
 				return
 			}
 		}
 	}
 	return renamed
+}
+
+func (t Title) renamed(f Fork) Title {
+	t.Current, t.Live, t.Held = t.Current.renamed(f), t.Live.renamed(f), t.Held.renamed(f)
+	t.Name, t.Popularity = t.Name.renamed(f), t.Popularity.renamed(f)
+	t.Access, t.Protection = t.Access.renamed(f), t.Protection.renamed(f)
+	t.From, t.Until = t.From.renamed(f), t.Until.renamed(f)
+	t.Revisions = slices.Clone(t.Revisions)
+	for i, revision := range t.Revisions {
+		t.Revisions[i].Plan = revision.Plan.renamed(f)
+	}
+	return t
 }
 
 func (v Value[T]) renamed(f Fork) Value[T] {

@@ -50,7 +50,7 @@ type Title struct {
 	// RestrictedFiles are those of the revisions that were ever deleted or restricted, from cluster version 7.
 	RestrictedFiles []media.FileID `cbor:"100,keyasint,omitempty"`
 
-	Current    Value[Content]    `cbor:"4,keyasint,omitempty"` // the newest revision, which new viewers get unless the title is held
+	Current    Value[Content]    `cbor:"4,keyasint,omitempty"` // the newest revision
 	Name       Value[string]     `cbor:"5,keyasint,omitempty"`
 	Popularity Value[float64]    `cbor:"6,keyasint,omitempty"`
 	Access     Value[Access]     `cbor:"7,keyasint,omitempty"`
@@ -58,7 +58,13 @@ type Title struct {
 	Until      Value[media.Date] `cbor:"9,keyasint,omitempty"`
 
 	Protection Value[media.Protection] `cbor:"10,keyasint,omitempty"`
-	Held       Value[Content]          `cbor:"11,keyasint,omitempty"`
+	// Held is what version 6 had in the place of Live. See Upgraded.
+	Held Value[Content] `cbor:"11,keyasint,omitempty"`
+
+	// Live is the revision that new viewers get, or OffAir. It is left out if the title was never staged, and Current then says.
+	Live Value[Content] `cbor:"90,keyasint,omitempty"`
+	// Unaired lists those of the Revisions that were never live.
+	Unaired []Content `cbor:"91,keyasint,omitempty"`
 }
 
 // Access says whether a title has been taken down.
@@ -163,14 +169,11 @@ func (t Title) Join(other Title, order *Order) Title {
 
 	joined.RestrictedFiles = JoinFiles(t.RestrictedFiles, other.RestrictedFiles)
 
-	revisions := slices.Concat(t.Revisions, other.Revisions)
+	revisions := slices.Concat(t.outliving(joined.Tombstones), other.outliving(joined.Tombstones))
 	slices.SortFunc(revisions, func(a, b Revision) int {
 		return cmp.Or(cmp.Compare(a.ID.Revision(), b.ID.Revision()), cmp.Compare(a.Content, b.Content))
 	})
 	for _, r := range revisions {
-		if joined.HasTombstone(r.Content) {
-			continue
-		}
 		i := slices.IndexFunc(joined.Revisions, func(kept Revision) bool { return kept.Content == r.Content })
 		if i < 0 {
 			joined.Revisions = append(joined.Revisions, r)
@@ -178,7 +181,18 @@ func (t Title) Join(other Title, order *Order) Title {
 			joined.Revisions[i].Plan = joined.Revisions[i].Plan.Join(r.Plan, order)
 		}
 	}
+	joined.joinAiring(t, other, order)
 	return joined
+}
+
+// outliving gives the title's revisions that none of the tombstones deletes. One that the title has itself deletes
+// nothing: a revision that lives beside its own tombstone was imported again after that deletion.
+func (t Title) outliving(stones []Tombstone) []Revision {
+	return slices.DeleteFunc(slices.Clone(t.Revisions), func(r Revision) bool {
+		return slices.ContainsFunc(stones, func(stone Tombstone) bool {
+			return stone.Content == r.Content && !slices.ContainsFunc(t.Tombstones, stone.Equal)
+		})
+	})
 }
 
 // JoinTombstones gives each deletion once, in order, with all the tracks that went with it in any log.
@@ -219,7 +233,7 @@ func (t Title) Restrictions() Title {
 
 // IsEmpty reports whether nothing is known about the title.
 func (t Title) IsEmpty() bool {
-	decisions := len(t.Current) + len(t.Name) + len(t.Popularity) + len(t.Access) + len(t.From) + len(t.Until) + len(t.Protection) + len(t.Held)
+	decisions := len(t.Current) + len(t.Name) + len(t.Popularity) + len(t.Access) + len(t.From) + len(t.Until) + len(t.Protection) + len(t.Held) + len(t.Live)
 	return decisions+len(t.Revisions)+len(t.Tombstones) == 0
 }
 
@@ -258,9 +272,3 @@ func (t Title) Availability() media.Availability {
 
 // AccessDisputed reports whether one log has opened the title, and another has taken it down.
 func (t Title) AccessDisputed() bool { return t.Access.Has(Open) && t.Access.Disputed() }
-
-// CurrentDisputed reports whether two logs have each chosen another revision, and both are living.
-func (t Title) CurrentDisputed() bool {
-	living := slices.DeleteFunc(slices.Clone(t.Current), func(d Decision[Content]) bool { return t.HasTombstone(d.Value) })
-	return living.Disputed()
-}

@@ -60,17 +60,22 @@ func (h *changeHandler) findStaged(ctx context.Context, id string) (*media.Title
 	return title, err
 }
 
-// liftHold makes a revision the one that viewers get. It deletes the other staged ones, which would become public
-// too. It is a decision about the title's media, so an import that was staging another meanwhile is refused.
+// liftHold makes a revision the one that viewers get, and deletes the other staged ones. It is a decision about
+// the title's media, so an import that was staging another meanwhile is refused.
 func (h *changeHandler) liftHold(cmd *ledger.Command, staged *media.Title, current media.TitleID) error {
 	cmd.Edits = append(cmd.Edits, ledger.Edit{ID: current.Base(), Media: current, Held: new(media.TitleID)})
-	living, err := h.catalog.revisions(staged.ID)
-	for _, number := range living {
-		if liveRevision(staged) < number && number < current.Revision() {
-			cmd.Delete = append(cmd.Delete, ledger.Deletion{ID: current.At(number)})
+	for number := liveRevision(staged) + 1; number < current.Revision(); number++ {
+		id := current.At(number)
+		revision, known, err := h.Ledger.Title(id)
+		if err != nil {
+			return err
+		}
+		airedElsewhere := known && !revision.Staged && id != staged.ID // and came with a backup, as an old revision
+		if !airedElsewhere && !h.Ledger.Deleted(id) {
+			cmd.Delete = append(cmd.Delete, ledger.Deletion{ID: id})
 		}
 	}
-	return err
+	return nil
 }
 
 // liveRevision is the number of the revision at which a title is held, or 0.

@@ -60,6 +60,9 @@ func (h *titleHandler) findTitle(ctx context.Context, id string) (*media.Title, 
 }
 
 func (h *titleHandler) noTitle(id string) error {
+	if state, _ := h.Ledger.TitleState(media.TitleID(id)); state.Missing { // a failed read counts as no
+		return refusal(http.StatusNotFound, "the title %.100q is not back yet: restore a later backup, or import it again", id)
+	}
 	if h.wasDeleted(media.TitleID(id)) {
 		return refusal(http.StatusNotFound, "there is no title %.100q: it was deleted", id)
 	}

@@ -184,7 +184,7 @@ func (t *titles) read(id media.TitleID) (map[subject]fact, error) {
 	}
 	delete(t.dates, id)
 	title, decided := titleState.Current, titleState.Decided
-	if titleState.Next == id { // it was never imported
+	if titleState.Next == id || titleState.Missing { // it was never imported, or is not back yet
 		return nil, nil
 	}
 	if title == nil {

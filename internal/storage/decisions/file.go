@@ -25,6 +25,7 @@ import (
 	"github.com/wick-cluster/wick/internal/codec"
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/ledger/merge"
+	"github.com/wick-cluster/wick/internal/media"
 )
 
 // fileName ends in the version of the format.
@@ -47,6 +48,8 @@ type frame struct {
 	Catalog uint64 `cbor:"3,keyasint,omitempty"`
 	// Nonces are those of the log's decisions since the frame before. They tell the log from a fork of it.
 	Nonces *ledger.Nonces `cbor:"4,keyasint,omitempty"`
+	// Version is the cluster's at the state's head. Programs of versions 5 and 6 left it out.
+	Version member.Version `cbor:"5,keyasint,omitempty"`
 }
 
 func newFrame(state merge.State, catalog uint64) frame {
@@ -114,6 +117,7 @@ type File struct {
 	read    bool
 	summary summary
 	catalog uint64
+	version member.Version
 	// size is the file's, and base is what it was after the last rewrite. Size is zero if nothing may be appended.
 	size, base     int
 	hasOld         bool // the notes of an earlier release are still there
@@ -157,7 +161,7 @@ func (f *File) take(frames []frame) {
 	all := f.summary.State
 	for _, next := range frames {
 		all.Trail = append(all.Trail, next.State.Trail...)
-		f.catalog = next.Catalog
+		f.catalog, f.version = next.Catalog, next.Version
 		if next.Nonces != nil {
 			f.summary.nonces = f.summary.nonces.Then(*next.Nonces)
 		}
@@ -206,12 +210,15 @@ func (f *File) source() (merge.Source, error) {
 	old, err := readOldNotes(f.store)
 	frames, _ := parseFrames(data)
 	unstamped := !slices.ContainsFunc(f.summary.Heads, func(head merge.Stamp) bool { return head.Index != unplaced })
-	return merge.Source{State: f.summary.State, Walk: walk(append(frames, old)), Foreign: f.foreign, Vouched: unstamped}, err
+	return merge.Source{State: f.summary.State, Walk: walk(append([]frame{old}, frames...)), Foreign: f.foreign, Vouched: unstamped}, err
 }
 
+// walk goes from the last frame back. Only a title's last mention gives its media: a node notes a source's
+// digest or new place without a decision, so no stamp would tell the later plan from the earlier.
 func walk(frames []frame) iter.Seq2[merge.Title, error] {
 	return func(yield func(merge.Title, error) bool) {
-		for _, f := range frames {
+		seen := map[media.TitleID]bool{}
+		for _, f := range slices.Backward(frames) {
 			if len(f.Titles) == 0 {
 				continue
 			}
@@ -221,6 +228,10 @@ func walk(frames []frame) iter.Seq2[merge.Title, error] {
 				return
 			}
 			for _, title := range titles {
+				if seen[title.ID] {
+					title = title.Restrictions()
+				}
+				seen[title.ID] = true
 				if !yield(title, nil) {
 					return
 				}

@@ -34,7 +34,7 @@ func (f *File) MergeInto(l *ledger.Ledger, take func(source merge.Source, old bo
 		if err != nil {
 			return err
 		}
-		if err := take(fork.Restrictions(source), f.oldCredentials); err != nil {
+		if err := take(fork.Source(source), f.oldCredentials); err != nil {
 			return err
 		}
 		f.summary.Heads, f.size = nil, 0 // the ledger may have needed none of it, and so not say that it follows
@@ -73,7 +73,8 @@ func (f *File) Update(l *ledger.Ledger) (err error) {
 		return ErrUnmerged
 	}
 	sameLog := fork == (merge.Fork{}) && f.endsIn(l)
-	if known && sameLog && f.size > 0 && f.size < 2*f.base+slack {
+	sameForm := f.version == view.Version // a higher version may keep more of titles that have not changed
+	if known && sameLog && sameForm && f.size > 0 && f.size < 2*f.base+slack {
 		return f.append(view, changed)
 	}
 	return f.rewrite(view)
@@ -164,7 +165,7 @@ func framesOf(view *ledger.View, ids iter.Seq2[media.TitleID, error], has summar
 	state.Credentials, state.Heads = credentials, []merge.Stamp{view.Head}
 	nonces, noncesErr := view.Nonces(has.nonces.End())
 	last := newFrame(state, view.CatalogVersion)
-	last.Nonces = &nonces
+	last.Nonces, last.Version = &nonces, view.Version
 	return append(frames, last), errors.Join(err, noncesErr)
 }
 

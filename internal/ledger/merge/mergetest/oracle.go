@@ -3,6 +3,7 @@
 package mergetest
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 )
@@ -15,16 +16,21 @@ const (
 	Open Kind = iota
 	Withdraw
 	Delete // closes a title until it is undeleted
-	Import
+	Import // makes a film the newest, and puts it on air
 	Bury
+	stage // makes a film the newest, and keeps another on air
 )
 
 type decision struct {
 	kind    Kind
 	subject string
 	film    int
+	live    int // the film that an Import or a staging has on air, or OffAir
 	after   map[*decision]bool
 }
+
+// OffAir stands for no film.
+const OffAir = 0
 
 // Knowledge is what one ledger, backup or disk has heard of. It never changes, and the zero value is an empty one.
 type Knowledge struct {
@@ -34,7 +40,16 @@ type Knowledge struct {
 
 // Decide adds a decision about a title or a token. Film counts only for Import and Bury.
 func (k Knowledge) Decide(kind Kind, subject string, film int) Knowledge {
-	made := map[*decision]bool{{kind, subject, film, k.after}: true}
+	return k.with(&decision{kind, subject, film, film, k.after})
+}
+
+// Stage adds a film that only a preview reaches, while viewers keep the live one.
+func (k Knowledge) Stage(title string, film, live int) Knowledge {
+	return k.with(&decision{stage, title, film, live, k.after})
+}
+
+func (k Knowledge) with(d *decision) Knowledge {
+	made := map[*decision]bool{d: true}
 	return k.Join(Knowledge{made, made})
 }
 
@@ -48,10 +63,18 @@ func (k Knowledge) Join(other Knowledge) Knowledge {
 	return joined
 }
 
-// OnDisk is what a disk keeps, which is no media.
+func (d *decision) bringsFilm() bool { return d.kind == Import || d.kind == stage }
+
+// OnDisk is what a disk keeps. It has a title's films only if one of them was deleted or staged.
 func (k Knowledge) OnDisk() Knowledge {
+	whole := map[string]bool{}
+	for d := range k.holds {
+		if d.kind == Bury || d.kind == stage {
+			whole[d.subject] = true
+		}
+	}
 	k.holds = maps.Clone(k.holds)
-	maps.DeleteFunc(k.holds, func(d *decision, _ bool) bool { return d.kind == Import })
+	maps.DeleteFunc(k.holds, func(d *decision, _ bool) bool { return d.bringsFilm() && !whole[d.subject] })
 	return k
 }
 
@@ -90,19 +113,19 @@ func (k Knowledge) Films(title string) (films []int) {
 		}
 	}
 	for d := range k.holds {
-		if d.kind == Import && d.subject == title && !buried[d.film] {
+		if d.bringsFilm() && d.subject == title && !buried[d.film] {
 			films = append(films, d.film)
 		}
 	}
 	slices.Sort(films)
-	return films
+	return slices.Compact(films)
 }
 
-// Newest lists the films that new viewers may get: those that no later import has replaced. If all those
+// Newest lists the films that may be a title's newest: those that no later import has replaced. If all those
 // are deleted, it is any that is left.
 func (k Knowledge) Newest(title string) (films []int) {
 	living := k.Films(title)
-	for _, d := range k.standing(title, Import) {
+	for _, d := range k.standing(title, Import, stage) {
 		if slices.Contains(living, d.film) {
 			films = append(films, d.film)
 		}
@@ -113,8 +136,31 @@ func (k Knowledge) Newest(title string) (films []int) {
 	return films
 }
 
-// HasCurrent reports whether a title must have a film for new viewers, because none that may be its latest was deleted.
-func (k Knowledge) HasCurrent(title string) bool {
-	latest, living := k.standing(title, Import), k.Films(title)
-	return len(latest) > 0 && !slices.ContainsFunc(latest, func(d *decision) bool { return !slices.Contains(living, d.film) })
+// Aired reports whether some decision has put a film on air. No other may play without a preview.
+func (k Knowledge) Aired(film int) bool {
+	for d := range k.holds {
+		if d.bringsFilm() && d.live == film {
+			return true
+		}
+	}
+	return false
+}
+
+// OnAir lists the films that the standing decisions have on air, and OffAir if one has none. It leaves out deleted films,
+// and the staging of a new title whose film is deleted.
+func (k Knowledge) OnAir(title string) (films []int) {
+	living := k.Films(title)
+	for _, d := range k.standing(title, Import, stage) {
+		if slices.Contains(living, cmp.Or(d.live, d.film)) {
+			films = append(films, d.live)
+		}
+	}
+	slices.Sort(films)
+	return slices.Compact(films)
+}
+
+// Chose reports whether a standing decision has these for a title's newest film and its live one, and neither is deleted.
+func (k Knowledge) Chose(title string, newest, live int) bool {
+	stands := slices.ContainsFunc(k.standing(title, Import, stage), func(d *decision) bool { return d.film == newest && d.live == live })
+	return stands && slices.Contains(k.Films(title), newest) && slices.Contains(k.OnAir(title), live)
 }

@@ -2,6 +2,7 @@ package backup
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/rand"
 	"errors"
 	"io"
@@ -23,6 +24,8 @@ type cluster struct {
 	*ledger.Ledger
 	origin ledger.Origin
 	term   member.Epoch
+	// version is that of its entries. Zero stands for the newest.
+	version member.Version
 }
 
 // empty is a new cluster, which is no other one's kin.
@@ -32,7 +35,7 @@ func empty() cluster {
 
 // recovered goes on from a snapshot of the cluster, or from nothing.
 func (c cluster) recovered(t *testing.T, from []byte) cluster {
-	next := cluster{Ledger: ledger.OpenMemory(), origin: ledger.Origin{Cluster: c.origin.Cluster, History: member.NewHistory(true)}, term: c.term + 1}
+	next := cluster{Ledger: ledger.OpenMemory(), origin: ledger.Origin{Cluster: c.origin.Cluster, History: member.NewHistory(true)}, term: c.term + 1, version: c.version}
 	if from != nil {
 		_, err := next.Restore(bytes.NewReader(from))
 		require.NoError(t, err)
@@ -49,7 +52,9 @@ func (c cluster) commit(cmd ledger.Command) (*ledger.Result, error) {
 	if !cmd.Repeatable() {
 		cmd.Nonce = []byte(rand.Text())
 	}
-	result, err := c.Apply(c.Applied()+1, c.term, cmd.Encode())
+	entry := cmd.Encode()
+	entry[len("wl")] = byte(cmp.Or(c.version, member.Newest))
+	result, err := c.Apply(c.Applied()+1, c.term, entry)
 	if refused := result.(*ledger.Result).Refused; refused != "" {
 		err = errors.New(refused)
 	}

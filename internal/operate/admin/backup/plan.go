@@ -51,15 +51,8 @@ func Compare(l *ledger.Ledger, source merge.Source) (_ *Plan, err error) {
 		if err != nil {
 			return nil, err
 		}
-		own, err := view.Title(incoming.ID)
-		if err != nil {
+		if err := p.weigh(incoming.Upgraded(), view); err != nil {
 			return nil, err
-		}
-		incoming = p.trusted(incoming, own).Join(p.titles[incoming.ID], order)
-		if !ledger.Same(own.Join(incoming, order), own) {
-			p.titles[incoming.ID] = incoming
-		} else {
-			delete(p.titles, incoming.ID)
 		}
 	}
 	for _, id := range slices.Sorted(maps.Keys(p.titles)) {
@@ -70,6 +63,27 @@ func Compare(l *ledger.Ledger, source merge.Source) (_ *Plan, err error) {
 		p.count(own, p.titles[id])
 	}
 	return p, nil
+}
+
+// weigh adds a title to the plan if it has news.
+func (p *Plan) weigh(incoming merge.Title, view *ledger.View) error {
+	own, titleErr := view.Title(incoming.ID)
+	listed, err := view.Lists(incoming.ID)
+	if err := errors.Join(titleErr, err); err != nil {
+		return err
+	}
+	incoming = p.trusted(incoming, own).Join(p.titles[incoming.ID], p.Order)
+	if own.KnowsStaging() { // so that the merge waits for rules that know it too
+		incoming.Live = incoming.LiveDecisions()
+	}
+	// A merge of an earlier version may have taken the title off the catalogue, and left these revisions. Any merge mends that.
+	mends := !listed && len(own.Revisions) > 0 && len(incoming.Revisions) > 0
+	if mends || !ledger.Same(own.Join(incoming, p.Order), own) {
+		p.titles[incoming.ID] = incoming
+	} else {
+		delete(p.titles, incoming.ID)
+	}
+	return nil
 }
 
 // trusted takes from a title the tombstones that may not delete, and withdraws it in their place.
@@ -155,7 +169,8 @@ func (p *Plan) count(own, incoming merge.Title) {
 		now, living := joined.Living(was.Content)
 		return living && !now.Plan.Has(was.Plan[0].Value)
 	})
-	if restricted || renamed || moved {
+	aired := slices.ContainsFunc(own.Unaired, joined.HasAired)
+	if restricted || renamed || moved || aired {
 		p.Decisions++
 	}
 }

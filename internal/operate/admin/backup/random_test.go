@@ -1,9 +1,12 @@
 package backup
 
 import (
+	"flag"
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strconv"
+	"strings"
 	"testing"
 	"time"
 
@@ -14,17 +17,24 @@ import (
 	"github.com/wick-cluster/wick/internal/ledger/merge"
 	"github.com/wick-cluster/wick/internal/ledger/merge/mergetest"
 	"github.com/wick-cluster/wick/internal/media"
+	"github.com/wick-cluster/wick/internal/operate/admin/revise"
 )
 
-// story runs real ledgers through random decisions, losses and merges. A film is known by its length in seconds.
+var histories = flag.Uint64("histories", 400, "how many random histories to hold against the oracle")
+
+// story runs real ledgers through random decisions, losses and merges. Each revision that it imports is a film with a number of its own.
 type story struct {
 	t      *testing.T
 	random *rand.Rand
 	live   cluster
 	knows  mergetest.Knowledge
-	films  int
-	copies []storyCopy
-	steps  []string
+	// mirror is another cluster, which restores some of the backups.
+	mirror      cluster
+	mirrorKnows mergetest.Knowledge
+	films       int
+	buried      []*media.Title // since the last return
+	copies      []storyCopy
+	steps       []string
 }
 
 type storyCopy struct {
@@ -35,16 +45,47 @@ type storyCopy struct {
 
 var storyTitles = []string{"a", "b"}
 
-func filmOf(title *media.Title) int { return int(title.Plan.Length().Round(time.Second).Seconds()) }
+// filmOf reads the number from a part of the plan that is in no name, so two films can have one content.
+func filmOf(title *media.Title) int {
+	if title == nil {
+		return mergetest.OffAir
+	}
+	film, _ := strconv.Atoi(title.Plan.Unwanted[0])
+	return film
+}
 
-func (s *story) revisions(title string) (all []*media.Title) {
-	require.NoError(s.t, s.live.EachTitle(func(revision *media.Title) bool {
+func (c cluster) revisions(t *testing.T, title string) (all []*media.Title) {
+	require.NoError(t, c.EachTitle(func(revision *media.Title) bool {
 		if string(revision.ID.Base()) == title {
 			all = append(all, revision)
 		}
 		return true
 	}))
 	return all
+}
+
+// onAir is the revision that a new viewer gets, unless the title is withdrawn. It is nil if there is none.
+func (c cluster) onAir(t *testing.T, id media.TitleID) *media.Title {
+	revision := c.current(t, id)
+	if revision != nil && revision.Live != "" {
+		revision = c.revision(t, revision.Live)
+	}
+	if revision == nil || revision.Staged {
+		return nil
+	}
+	return revision
+}
+
+func (c cluster) revision(t *testing.T, id media.TitleID) *media.Title {
+	revision, _, err := c.Title(id)
+	require.NoError(t, err)
+	return revision
+}
+
+func (c cluster) isDisputed(t *testing.T, id media.TitleID) bool {
+	disputed, err := c.Disputed(100)
+	require.NoError(t, err)
+	return slices.Contains(disputed, id)
 }
 
 func (s *story) say(format string, args ...any) {
@@ -54,38 +95,100 @@ func (s *story) say(format string, args ...any) {
 func (s *story) decide() {
 	title := storyTitles[s.random.IntN(len(storyTitles))]
 	id := media.TitleID(title)
-	titleState, err := s.live.TitleState(id)
-	require.NoError(s.t, err)
-	choice := s.random.IntN(6)
-	switch {
-	case titleState.Current == nil || choice == 0:
-		s.films++
-		s.say("import film %d as %s", s.films, titleState.Next)
-		plan := media.StandInPlan(time.Duration(s.films)*time.Second, media.StandIn{Burn: 1, BytesScale: 1})
-		plan.Named = true
-		s.live.must(s.t, ledger.Command{Titles: []media.Title{{ID: titleState.Next, Plan: plan}}, Edits: []ledger.Edit{{ID: id, Media: titleState.Next}}})
-		s.knows = s.knows.Decide(mergetest.Import, title, s.films)
-		if undeletes := titleState.Current == nil && titleState.Next != id; undeletes && !s.knows.Stands(mergetest.Withdraw, title) {
-			s.access(title, false)
-		}
-	case choice <= 3:
-		s.say("withdraw %s: %v", title, choice == 1)
-		s.live.must(s.t, withdraw(id, choice == 1))
-		s.access(title, choice == 1)
-	case choice == 4:
+	newest := s.live.current(s.t, id)
+	switch choice := s.random.IntN(12); {
+	case newest == nil || choice < 3:
+		s.importFilm(id, s.newPlan(id), s.random.IntN(2) == 0)
+	case choice < 4:
+		s.importFilm(id, revise.Again(newest), false) // as a change of tracks does
+	case choice < 7 && newest.Held != "":
+		s.endStaging(newest, s.random.IntN(2) == 0)
+	case choice < 8:
+		s.say("withdraw %s: %v", title, choice == 7)
+		s.live.must(s.t, withdraw(id, choice == 7))
+		s.access(title, choice == 7)
+	case choice < 9:
 		s.say("delete %s", title)
-		for _, revision := range s.revisions(title) {
-			s.knows = s.knows.Decide(mergetest.Bury, title, filmOf(revision))
-		}
+		s.bury(title, func(*media.Title) bool { return true })
 		s.live.must(s.t, ledger.Command{Delete: []ledger.Deletion{{ID: id, Whole: true}}})
 		s.knows = s.knows.Decide(mergetest.Delete, title, 0)
 	default:
-		if oldest := s.revisions(title)[0]; oldest.Replaced {
-			s.say("delete revision %s", oldest.ID)
-			s.live.must(s.t, remove(oldest.ID))
-			s.knows = s.knows.Decide(mergetest.Bury, title, filmOf(oldest))
+		isOld := func(r *media.Title) bool { return r.Replaced && r.ID != newest.Live && s.random.IntN(4) > 0 }
+		s.live.must(s.t, ledger.Command{Delete: s.bury(title, isOld)})
+	}
+}
+
+// newPlan has a length that no film has had, or at times that of one which was deleted.
+func (s *story) newPlan(id media.TitleID) media.Plan {
+	seconds := s.films + 1
+	i := slices.IndexFunc(s.buried, func(r *media.Title) bool { return r.ID.Base() == id })
+	if i >= 0 && s.random.IntN(2) == 0 {
+		seconds = filmOf(s.buried[i])
+		s.buried = slices.Delete(s.buried, i, i+1)
+	}
+	return media.StandInPlan(time.Duration(seconds)*time.Second, media.StandIn{Burn: 1, BytesScale: 1})
+}
+
+func (s *story) nextFilm(id media.TitleID, plan media.Plan) media.Title {
+	state, err := s.live.TitleState(id)
+	require.NoError(s.t, err)
+	s.films++
+	plan.Unwanted = []string{strconv.Itoa(s.films)}
+	next := media.Title{ID: state.Next, Plan: plan, Availability: state.Availability}
+	require.NoError(s.t, revise.Name(&next, s.live, false))
+	return next
+}
+
+func (s *story) importFilm(id media.TitleID, plan media.Plan, staged bool) {
+	title, live, next := string(id), s.live.onAir(s.t, id), s.nextFilm(id, plan)
+	undeletes := s.live.current(s.t, id) == nil && next.ID != id
+	edit := ledger.Edit{ID: id, Media: next.ID}
+	if staged || next.Held != "" {
+		s.say("stage film %d as %s", s.films, next.ID)
+		edit.Held = new(media.HeldAtNone)
+		if live != nil {
+			edit.Held = new(live.Content())
+		}
+		s.knows = s.knows.Stage(title, s.films, filmOf(live))
+	} else {
+		s.say("import film %d as %s", s.films, next.ID)
+		s.knows = s.knows.Decide(mergetest.Import, title, s.films)
+	}
+	s.live.must(s.t, ledger.Command{Titles: []media.Title{next}, Edits: []ledger.Edit{edit}})
+	if undeletes && !s.knows.Stands(mergetest.Withdraw, title) {
+		s.access(title, false)
+	}
+}
+
+// endStaging promotes or discards, with the command that the API sends.
+func (s *story) endStaging(newest *media.Title, discards bool) {
+	id, aired := newest.ID.Base(), newest
+	var cmd ledger.Command
+	if live := s.live.onAir(s.t, id); discards && live != nil {
+		cmd.Titles = []media.Title{s.nextFilm(id, revise.Again(live))}
+		aired = &cmd.Titles[0]
+	}
+	s.say("end the staging with film %d as %s", filmOf(aired), aired.ID)
+	cmd.Edits = []ledger.Edit{{ID: id, Media: aired.ID, Held: new(media.TitleID)}}
+	cmd.Delete = s.bury(string(id), func(r *media.Title) bool { return r.Staged && r.ID != aired.ID })
+	s.live.must(s.t, cmd)
+	s.knows = s.knows.Decide(mergetest.Import, string(id), filmOf(aired))
+}
+
+// bury tells the oracle of deletions, which the caller then makes.
+func (s *story) bury(title string, goes func(*media.Title) bool) (deletions []ledger.Deletion) {
+	for _, revision := range s.live.revisions(s.t, title) {
+		if !goes(revision) {
+			continue
+		}
+		s.say("delete revision %s", revision.ID.Exact())
+		s.knows = s.knows.Decide(mergetest.Bury, title, filmOf(revision))
+		deletions = append(deletions, ledger.Deletion{ID: revision.ID})
+		if revision.Plan.Salt == "" {
+			s.buried = append(s.buried, revision)
 		}
 	}
+	return deletions
 }
 
 func (s *story) access(title string, withdrawn bool) {
@@ -96,68 +199,125 @@ func (s *story) access(title string, withdrawn bool) {
 	s.knows = s.knows.Decide(kind, title, 0)
 }
 
+func (s *story) copy() storyCopy {
+	return storyCopy{s.live.snapshot(s.t), s.live.backUp(s.t), s.live.note(s.t), s.knows}
+}
+
 func (s *story) step() {
 	number := s.random.IntN(len(s.copies))
 	other := s.copies[number]
-	switch n := s.random.IntN(12); {
-	case n < 6:
-		s.decide()
+	switch n := s.random.IntN(16); {
 	case n < 8:
+		s.decide()
+	case n < 10:
 		s.say("copy %d", len(s.copies))
-		s.copies = append(s.copies, storyCopy{s.live.snapshot(s.t), s.live.backUp(s.t), s.live.note(s.t), s.knows})
-	case n < 9:
-		s.say("merge disk %d", number)
-		s.live.with(s.t, other.disk)
-		s.knows = s.knows.Join(other.knows.OnDisk())
+		s.copies = append(s.copies, s.copy())
 	case n < 11:
+		s.say("merge disk %d", number)
+		s.learn(other.knows.OnDisk(), func() { s.live.with(s.t, other.disk) })
+	case n < 13:
 		s.say("restore %d", number)
-		s.restore(other)
+		s.learn(other.knows, func() { s.restore(s.live, other) })
+	case n < 14:
+		s.say("restore %d into the mirror", number)
+		s.restore(s.mirror, other)
+		s.mirrorKnows = s.mirrorKnows.Join(other.knows)
+	case n < 15:
+		s.say("restore a backup of this moment")
+		before := s.live.revisions(s.t, "a")
+		s.restore(s.live, s.copy())
+		require.Equal(s.t, before, s.live.revisions(s.t, "a"))
 	default:
 		s.say("return to %d", number)
-		s.live, s.knows = s.live.recovered(s.t, other.snapshot), other.knows
+		s.live, s.knows, s.buried = s.live.recovered(s.t, other.snapshot), other.knows, nil
 		s.live.term += 100 * member.Epoch(len(s.steps))
 		s.live.must(s.t, ledger.Command{Settings: []ledger.Setting{ledger.Reopen(s.live.origin.History)}})
 	}
+	s.live.must(s.t, ledger.Command{Erase: s.live.Erasing()})
 }
 
-func (s *story) restore(from storyCopy) {
-	result := s.live.restoreFrom(s.t, inMemory(s.t, from.backup), keyOf(1)).Result
-	require.Empty(s.t, result.LeftOut, s.steps)
-	s.knows = s.knows.Join(from.knows)
+// learn runs a merge, which must leave on air what no later decision has replaced.
+func (s *story) learn(news mergetest.Knowledge, merge func()) {
+	newest, live := filmOf(s.live.current(s.t, "a")), filmOf(s.live.onAir(s.t, "a"))
+	merge()
+	s.knows = s.knows.Join(news)
+	if s.knows.Chose("a", newest, live) {
+		require.Equal(s.t, live, filmOf(s.live.onAir(s.t, "a")), "the cluster's own choice")
+	}
 }
 
-func (s *story) actualFilms(title string) (films []int) {
-	for _, revision := range s.revisions(title) {
+func (s *story) restore(into cluster, from storyCopy) {
+	require.Empty(s.t, into.restoreFrom(s.t, inMemory(s.t, from.backup), keyOf(1)).Result.LeftOut)
+}
+
+// checkRevisions looks at what a viewer gets who asks for a revision or a track by name.
+func (s *story) checkRevisions(c cluster, knows mergetest.Knowledge, title string) (films []int) {
+	aired := map[media.TitleID]bool{}
+	for _, revision := range c.revisions(s.t, title) {
 		films = append(films, filmOf(revision))
+		for _, name := range append(revision.Names(), revision.ID, revision.Content()) {
+			aired[name] = aired[name] || knows.Aired(filmOf(revision))
+		}
+	}
+	for name, hasAired := range aired {
+		plays := !c.revision(s.t, name).Staged
+		if plays || c == s.live { // the mirror may never hear that a film aired before it was deleted
+			require.Equal(s.t, hasAired, plays, "whether %s plays", name)
+		}
 	}
 	slices.Sort(films)
 	return films
 }
 
 func (s *story) check() {
-	playing := 0
+	listed := 0
 	for _, title := range storyTitles {
-		require.Equal(s.t, s.knows.Films(title), s.actualFilms(title), "the films of %s after %q", title, s.steps)
-		current := s.live.current(s.t, media.TitleID(title))
-		if current == nil {
-			require.False(s.t, s.knows.HasCurrent(title), "%s has no current film after %q", title, s.steps)
+		id := media.TitleID(title)
+		s.checkRevisions(s.mirror, s.mirrorKnows, title)
+		films := s.checkRevisions(s.live, s.knows, title)
+		require.Equal(s.t, s.knows.Films(title), films, "the films of %s", title)
+		newest := s.live.current(s.t, id)
+		require.Equal(s.t, films != nil, newest != nil, "whether there is a title %s", title)
+		if newest == nil {
 			continue
 		}
-		playing++
-		require.Equal(s.t, s.knows.Closed(title), current.Withdrawn, "whether %s is withdrawn after %q", title, s.steps)
-		require.Contains(s.t, s.knows.Newest(title), filmOf(current), "the current film of %s after %q", title, s.steps)
+		listed++
+		require.Equal(s.t, s.knows.Closed(title), newest.Withdrawn, "whether %s is withdrawn", title)
+		require.Contains(s.t, s.knows.Newest(title), filmOf(newest), "the newest film of %s", title)
+		decided := s.knows.OnAir(title)
+		if len(decided) > 0 {
+			require.Contains(s.t, decided, filmOf(s.live.onAir(s.t, id)), "the film that viewers of %s get", title)
+		}
+		if len(decided) > 1 {
+			require.True(s.t, s.live.isDisputed(s.t, id), "the status must name %s", title)
+		}
 	}
-	require.Equal(s.t, playing, s.live.TitleCount())
+	require.Equal(s.t, listed, s.live.TitleCount())
 }
 
 func TestRandomLossesAndMergesAgreeWithTheOracle(t *testing.T) {
-	for seed := range uint64(400) {
-		s := &story{t: t, random: rand.New(rand.NewPCG(seed, 0)), live: empty()}
-		s.live.must(t, ledger.Command{Settings: []ledger.Setting{ledger.Switch(ledger.PrewarmPaused, true)}})
-		s.copies = []storyCopy{{s.live.snapshot(t), s.live.backUp(t), s.live.note(t), s.knows}}
-		for range 50 {
-			s.step()
-			s.check()
+	const shards = 8
+	for shard := range uint64(shards) {
+		t.Run(fmt.Sprint(shard), func(t *testing.T) {
+			t.Parallel()
+			for seed := shard; seed < *histories; seed += shards {
+				tell(t, seed)
+			}
+		})
+	}
+}
+
+func tell(t *testing.T, seed uint64) {
+	s := &story{t: t, random: rand.New(rand.NewPCG(seed, 0)), live: empty(), mirror: empty()}
+	defer func() {
+		if t.Failed() {
+			t.Logf("seed %d: %s", seed, strings.Join(s.steps, "; "))
 		}
+	}()
+	s.live.must(t, ledger.Command{Settings: []ledger.Setting{ledger.Switch(ledger.PrewarmPaused, true)}})
+	s.copies = []storyCopy{s.copy()}
+	for range 50 {
+		s.step()
+		s.check()
 	}
 }

@@ -3,6 +3,7 @@ package backup
 import (
 	"errors"
 	"maps"
+	"slices"
 	"strings"
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
@@ -133,12 +134,17 @@ func (b *Backup) addOldRemovals(credentials merge.Credentials, at merge.Stamp) {
 	}
 }
 
-// undecided keeps only a title's revisions, which then give way to the ledger's in everything.
+// undecided keeps only a title's revisions, which then give way to the ledger's in everything. It keeps what
+// says how to take them too: which never aired, and which tombstones they have outlived.
 func undecided(title merge.Title) merge.Title {
 	for i, revision := range title.Revisions {
 		title.Revisions[i].Plan = merge.Decided(merge.Stamp{}, revision.Plan[0].Value)
 	}
-	return merge.Title{ID: title.ID, Revisions: title.Revisions}
+	outlived := slices.DeleteFunc(title.Tombstones, func(stone merge.Tombstone) bool {
+		_, living := title.Living(stone.Content)
+		return !living
+	})
+	return merge.Title{ID: title.ID, Revisions: title.Revisions, Unaired: title.Unaired, Tombstones: outlived}
 }
 
 func (b *Backup) eachTitle(visit func(merge.Title) (more bool, err error)) (err error) {

@@ -203,7 +203,7 @@ func (r *Import) decide(c *change, f *finding, titleState *ledger.TitleState) er
 		return errNoStandIns
 	case old != nil && !r.Replace:
 		return fmt.Errorf("the import would change %s, and a title's media can't change: make it a new revision with --replace, or give it a new id", difference)
-	case old == nil && next != f.ID && !r.Undelete:
+	case old == nil && next != f.ID && !r.Undelete && !titleState.Missing:
 		return errDeleted
 	case f.plan == nil:
 		return errMeanwhile
@@ -228,7 +228,7 @@ func (r *Import) decide(c *change, f *finding, titleState *ledger.TitleState) er
 	case old != nil:
 		c.action = cmp.Or(c.action, fmt.Sprintf("replace the media of %q", f.ID))
 		r.add(c, &c.Replaced, edit, next)
-	case titleState.Next != f.ID:
+	case titleState.Next != f.ID && !titleState.Missing:
 		c.action = cmp.Or(c.action, fmt.Sprintf("undelete %q", f.ID))
 		r.add(c, &c.Added, edit, next)
 	default:

@@ -137,7 +137,7 @@ func (r *Import) mayRevise(id media.TitleID, titleState *ledger.TitleState) bool
 	if titleState.Current != nil {
 		return r.Replace
 	}
-	return titleState.Next == id || r.Undelete
+	return titleState.Next == id || titleState.Missing || r.Undelete
 }
 
 // look probes a source only if it may become a new revision.

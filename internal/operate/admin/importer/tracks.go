@@ -24,7 +24,7 @@ func (r *Import) planRevision(revision *media.Title, f *finding, old *media.Titl
 		}
 		f.moves.applyTo(&revision.Plan)
 	}
-	isUndeletion := old == nil && revision.ID.Revision() > 1
+	isUndeletion := old == nil && revision.ID.Revision() > 1 && r.Undelete
 	isReencode := old != nil && r.Reencode
 	return slices.Concat(f.notes, notes), revise.Name(revision, r.Ledger, isUndeletion || isReencode)
 }

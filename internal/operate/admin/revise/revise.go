@@ -29,8 +29,10 @@ func Name(revision *media.Title, catalog Catalog, afresh bool) error {
 		if isFirst {
 			return nil
 		}
-		_, living, err := catalog.Title(revision.Content())
-		if afresh || living || catalog.Deleted(revision.Names()[0]) {
+		// If its tracks were ever listed, some revision has had its content, and may have left a tombstone.
+		name := revision.Names()[0]
+		_, living, err := catalog.Title(name)
+		if afresh || living || catalog.Deleted(name) {
 			plan.Salt = newSalt()
 		}
 		return err
