@@ -49,6 +49,7 @@ var names = []struct {
 	{4, []func(io.Writer) error{decoders.SelfTest}},
 	{5, []func(io.Writer) error{decoders.NamedTest, video.ScalerTest}},
 	{6, []func(io.Writer) error{video.QuickTest}},
+	{7, nil},
 }
 
 // Builds names this program with the libraries that it has loaded, once for each row of names:

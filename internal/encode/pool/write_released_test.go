@@ -25,7 +25,6 @@ func TestWriteTheNewestRecipesDigests(t *testing.T) {
 	require.NoFileExists(t, output, "if its recipe is not released yet, delete it first")
 	var earlier map[string]*released
 	require.NoError(t, json.Unmarshal(contents(t, fmt.Sprintf("testdata/recipe%d.json", recipe.Version-1)), &earlier))
-	earlier["testdata/large.mp4"] = nil // recipe 6 is the first to have it, for the lite rung and copied audio
 
 	e := newEncoder(t)
 	var lines []string

@@ -18,6 +18,7 @@ var rules = [Version + 1]Rules{
 	4: {Decoding: Wary, Cues: TimedCues, Ending: Flush, Declared: true},
 	5: {Decoding: Wary, Scaler: OwnScaler, Cues: ComposedCues, Ending: Flush, Declared: true},
 	6: {Decoding: Wary, Scaler: OwnScaler, Cues: ComposedCues, Ending: Flush, Declared: true},
+	7: {Decoding: Wary, Scaler: OwnScaler, Cues: ComposedCues, Ending: Flush, Declared: true},
 }
 
 // Rules gives those of the recipe's version.
