@@ -52,6 +52,7 @@ paths:
       description: It takes the admin token, or one with the role `titles`.
       parameters:
         - {name: q, in: query, schema: {type: string}, description: Up to 400 characters.}
+        - {name: stale, in: query, schema: {type: integer, enum: [1]}, description: 'Answer from this node''s ledger as it is, with no need of a majority while its read lease lasts.'}
       responses:
         "200": {description: OK, content: {application/json: {schema: {$ref: '#/components/schemas/Found'}}}}
         default: {$ref: '#/components/responses/Refusal'}
@@ -177,7 +178,7 @@ paths:
         - {$ref: '#/components/parameters/idempotencyKey'}
       requestBody: {required: true, content: {application/json: {schema: {$ref: '#/components/schemas/ProtectRequest'}}}}
       responses:
-        "200": {description: OK, content: {application/json: {schema: {allOf: [{$ref: '#/components/schemas/IDs'}, {$ref: '#/components/schemas/Unconfirmed'}]}}}}
+        "200": {description: OK, content: {application/json: {schema: {allOf: [{$ref: '#/components/schemas/Protected'}, {$ref: '#/components/schemas/Unconfirmed'}]}}}}
         default: {$ref: '#/components/responses/Refusal'}
   /api/v1/catalog/unprotect:
     post:
@@ -1428,6 +1429,13 @@ components:
         cpix: {$ref: '#/components/schemas/KeyServer'}
         scheme: {type: string, enum: [cbcs, cenc, both], description: 'Cbcs unless it is cenc, or both, which gives HLS the first and DASH the second.'}
         systems: {type: array, items: {type: string, enum: [widevine, playready, fairplay, clearkey]}, description: '`systems`, unless they are given, are widevine, playready and fairplay, and with `keys` also clearkey.'}
+    Protected:
+      type: object
+      description: Names the titles that are now encrypted.
+      required: [ids]
+      properties:
+        ids: {type: array, items: {type: string}}
+        kept: {type: integer, description: 'Counts those that had these keys already, or keys from this server and account.'}
     ReadLease:
       type: object
       description: Says how long a node goes on answering after it last reached a majority.

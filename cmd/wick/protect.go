@@ -35,10 +35,16 @@ and a CDN must be purged. A repeat with the same keys, or the same server, chang
 			return errors.New("each key needs a --key of its own")
 		}
 		ids = distinct(ids)
-		if err := client.Protect(cmd.Context(), ids, *how); err != nil {
+		kept, err := client.ProtectAndCount(cmd.Context(), ids, *how)
+		if err != nil {
 			return err
 		}
-		fmt.Fprintf(cmd.OutOrStdout(), "Protected %s.\n%s\n", count(len(ids), "title"), purgeAdvice)
+		out := cmd.OutOrStdout()
+		fmt.Fprintf(out, "Protected %s.\n", count(len(ids), "title"))
+		if kept > 0 && how.CPIX != nil {
+			fmt.Fprintf(out, "%s had keys from this server already, and kept them. To ask it again, add --new-keys.\n", count(kept, "title"))
+		}
+		fmt.Fprintln(out, purgeAdvice)
 		return nil
 	})
 }

@@ -89,6 +89,10 @@ func (l *Ledger) admit(e *entry, result *Result) (*entry, error) {
 		result.Refused = Unmet
 		return &entry{Nonce: e.Nonce, Step: e.Step}, err
 	}
+	if e.Growth != nil && l.state.Load().promisedTitles()+e.Growth.Adds > e.Growth.Limit {
+		result.Refused = fmt.Sprintf("with the imports that are under way, the cluster would pass its limit of %d titles", e.Growth.Limit)
+		return &entry{Nonce: e.Nonce, Step: e.Step}, nil
+	}
 	return e, nil
 }
 

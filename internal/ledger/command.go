@@ -44,6 +44,8 @@ type Command struct {
 	If []Setting `cbor:"15,keyasint,omitempty"`
 	// IfFewer does the same, unless each of these prefixes begins the names of fewer than so many settings.
 	IfFewer []Count `cbor:"81,keyasint,omitempty"`
+	// Growth, if set, has it refused unless the catalogue has room for its new titles.
+	Growth *Growth `cbor:"82,keyasint,omitempty"`
 	// Orphans are the names of tracks that a disk has stored and the ledger does not know. Those of titles that are
 	// deleted whole are marked as deleted too.
 	Orphans []media.TitleID `cbor:"70,keyasint,omitempty"`
@@ -98,6 +100,12 @@ type Count struct {
 	_        struct{} `cbor:",toarray"`
 	Prefix   string
 	Settings int
+}
+
+// Growth is how many titles a command adds, and the most that the catalogue may then have.
+type Growth struct {
+	_           struct{} `cbor:",toarray"`
+	Adds, Limit uint64
 }
 
 // Result is what a command did.
@@ -161,6 +169,7 @@ type entry struct {
 	Since    member.LogIndex `cbor:"32,keyasint,omitempty"`
 	Requires Requirement     `cbor:"80,keyasint,omitempty"`
 	IfFewer  []Count         `cbor:"81,keyasint,omitempty"`
+	Growth   *Growth         `cbor:"82,keyasint,omitempty"`
 	Defaults bool            `cbor:"60,keyasint,omitempty"`
 	Once     []byte          `cbor:"61,keyasint,omitempty"`
 	Answer   []byte          `cbor:"62,keyasint,omitempty"`
@@ -217,7 +226,7 @@ func (c Command) entry() *entry {
 	e := &entry{
 		Moves: c.Moves, Boots: c.Boots, Voids: c.Voids, Settings: c.Settings, Adopt: c.Adopt,
 		Edits: c.Edits, Delete: c.Delete, Erase: c.Erase, Nonce: c.Nonce, Evict: c.Evict,
-		If: c.If, IfFewer: c.IfFewer, Since: c.Since, Requires: c.Requires, Orphans: c.Orphans, Merge: c.Merge,
+		If: c.If, IfFewer: c.IfFewer, Growth: c.Growth, Since: c.Since, Requires: c.Requires, Orphans: c.Orphans, Merge: c.Merge,
 		Defaults: c.Defaults, Once: c.Once, Answer: c.Answer, Piece: c.Piece, Step: c.Step, Drop: c.Drop,
 	}
 	e.Claims, e.Checksums = slices.Grow(e.Claims, len(c.Claims)), slices.Grow(e.Checksums, len(c.Claims))

@@ -53,6 +53,7 @@ type StagedChange struct {
 	Pieces uint32 // that have arrived
 	Parts  uint32 // zero until it is sealed
 	Next   uint32 // the first part that is still to be applied
+	Adds   uint64 // the titles that it has yet to add, if it stated its Growth
 }
 
 // Sealed reports whether the change is certain to be made.
@@ -80,7 +81,20 @@ func partKey(change string, part uint32) []byte {
 }
 
 func parseStaged(key []byte, f *fields) StagedChange {
-	return StagedChange{Name: string(key[1:]), Pieces: uint32(f.number()), Parts: uint32(f.number()), Next: uint32(f.number())}
+	change := StagedChange{Name: string(key[1:]), Pieces: uint32(f.number()), Parts: uint32(f.number()), Next: uint32(f.number())}
+	if len(f.rest) > 0 {
+		change.Adds = f.number()
+	}
+	return change
+}
+
+// promisedTitles counts the catalogue's titles, with those that sealed changes have yet to add.
+func (s *state) promisedTitles() uint64 {
+	titles := s.titles
+	for _, change := range s.staged {
+		titles += change.Adds
+	}
+	return titles
 }
 
 // openStep puts the part that an entry's step names in the entry's place.
@@ -130,7 +144,7 @@ func (t *txn) changeStaged(e *entry, result *Result) error {
 	case e.Piece != nil:
 		return t.stage(e.Piece)
 	case e.Step != nil:
-		return t.advance(e.Step, result.Refused != "")
+		return t.advance(e.Step, e.Growth, result.Refused != "")
 	case e.Drop != "" && !t.staged[e.Drop].Sealed():
 		return t.unstage(e.Drop)
 	}
@@ -152,10 +166,16 @@ func (t *txn) stage(p *Piece) error {
 	return nil
 }
 
-func (t *txn) advance(step *Step, refused bool) error {
+func (t *txn) advance(step *Step, growth *Growth, refused bool) error {
 	change := t.staged[step.Change]
 	if step.Part == 0 {
 		change.Parts = step.Parts
+	}
+	if growth != nil {
+		change.Adds = growth.Adds
+	}
+	if added := int(t.titles) - t.ledger.TitleCount(); added > 0 {
+		change.Adds -= min(change.Adds, uint64(added))
 	}
 	change.Next++
 	sealRefused := step.Part == 0 && refused
@@ -169,7 +189,11 @@ func (t *txn) advance(step *Step, refused bool) error {
 func (t *txn) writeStaged(c StagedChange) {
 	t.staged = maps.Clone(t.staged)
 	t.staged[c.Name] = c
-	t.batch.set(stagedKey(c.Name), appendNumbers(nil, uint64(c.Pieces), uint64(c.Parts), uint64(c.Next)))
+	value := appendNumbers(nil, uint64(c.Pieces), uint64(c.Parts), uint64(c.Next))
+	if c.Adds > 0 { // never before version 7
+		value = appendNumbers(value, c.Adds)
+	}
+	t.batch.set(stagedKey(c.Name), value)
 }
 
 func (t *txn) unstage(change string) error {

@@ -62,3 +62,19 @@ func TestABackupHasNoPieceOfAStagedChange(t *testing.T) {
 	require.NoError(t, err)
 	require.NotContains(t, string(data), "password")
 }
+
+func TestASealedChangeKeepsItsRoomInTheCatalogue(t *testing.T) {
+	const limit = 3*partTitles + 1
+	first := fixture{OpenMemory(), t}
+	seal := first.stage("import", Command{Titles: catalogue(limit - 1), Growth: &Growth{Adds: limit - 1, Limit: limit}})
+	require.Empty(t, first.run(seal.Command()).Refused)
+	f := fixture{OpenMemory(), t}
+	_, err := f.Restore(bytes.NewReader(first.snapshot()))
+	require.NoError(t, err)
+
+	add := func(id media.TitleID) string {
+		return f.run(Command{Titles: []media.Title{*named(id, "/a.mp4")}, Growth: &Growth{Adds: 1, Limit: limit}}).Refused
+	}
+	require.Empty(t, add("last"))
+	require.Contains(t, add("extra"), "limit")
+}

@@ -103,11 +103,15 @@ func (l *Ledger) readTitle(id media.TitleID) (*media.Title, bool, error) {
 	if id.Hashed() {
 		return l.readNamed(id)
 	}
-	title, known, err := readRevision(l.db, id)
+	return readWithStaging(l.db, id)
+}
+
+func readWithStaging(db reader, id media.TitleID) (*media.Title, bool, error) {
+	title, known, err := readRevision(db, id)
 	if !known {
 		return title, known, err
 	}
-	err = markStaged(l.db, title)
+	err = markStaged(db, title)
 	return title, err == nil, err
 }
 
@@ -140,11 +144,7 @@ func (t *storedTitle) title(id media.TitleID, listed listing) (*media.Title, err
 // then by id, starting after the given one or at the top. A walk that a change of the catalogue
 // interrupts may miss or repeat the titles that changed; CatalogVersion tells.
 func (l *Ledger) TitlesByPopularity(after *media.Title, limit int) ([]*media.Title, error) {
-	lo := []byte{spaceRank}
-	if after != nil {
-		lo = justAfter(appendRankKey(nil, after.Popularity, after.ID))
-	}
-	return l.titlePage(lo, rankPrefixLen, limit)
+	return l.titlePage(rankAfter(after), rankPrefixLen, limit)
 }
 
 // EachTitle visits every revision of every title in order of id, until visit returns false. It

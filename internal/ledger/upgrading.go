@@ -74,7 +74,7 @@ func (c Command) Needs() member.Version {
 	if len(c.Titles) > 0 { // they may have this program's recipe
 		version = member.Version7
 	}
-	if c.Requires != 0 || len(c.IfFewer) > 0 {
+	if c.Requires != 0 || len(c.IfFewer) > 0 || c.Growth != nil {
 		version = member.Version7
 	}
 	if c.Merge != nil && slices.ContainsFunc(c.Merge.Titles, func(t merge.Title) bool { return len(t.RestrictedFiles) > 0 || t.KnowsStaging() }) {

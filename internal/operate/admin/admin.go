@@ -106,13 +106,14 @@ type Config struct {
 type Handler struct {
 	*decider
 	handlers
-	mux        *http.ServeMux
-	operations map[string]*api.Operation // by their patterns
+	mux         *http.ServeMux
+	operations  map[string]*api.Operation // by their patterns
+	largeBodies chan struct{}             // has one value for each that is being served
 }
 
 // New returns the API's handler.
 func New(cfg Config) *Handler {
-	h := &Handler{mux: http.NewServeMux(), operations: map[string]*api.Operation{}}
+	h := &Handler{mux: http.NewServeMux(), operations: map[string]*api.Operation{}, largeBodies: make(chan struct{}, maxLargeBodies)}
 	h.decider = &decider{&guard{view: &view{&cfg}, operationOf: h.findOperation}}
 	h.handlers = newHandlers(h.decider)
 	if err := os.RemoveAll(cfg.Scratch); err != nil {

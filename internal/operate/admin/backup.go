@@ -1,7 +1,6 @@
 package admin
 
 import (
-	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -32,14 +31,16 @@ type backupHandler struct {
 func (h *backupHandler) sendBackup(w http.ResponseWriter, r *http.Request) {
 	err := h.authorizeAfresh(r)
 	if err == nil {
-		err = cmp.Or(h.refuseInRecoveryMode("makes no backup"), h.awaitSealed(r.Context()))
+		err = h.refuseInRecoveryMode("makes no backup")
 	}
 	if err != nil {
 		h.refuse(w, r, err)
 		return
 	}
 	key := h.backupKey(r)
-	snapshot, err := h.Ledger.Backup(h.origin(), key.Seal, key.SealSetting)
+	snapshot, err := betweenChanges(r.Context(), h.view, func() (io.ReadCloser, error) {
+		return h.Ledger.Backup(h.origin(), key.Seal, key.SealSetting)
+	})
 	if err != nil {
 		h.refuse(w, r, err)
 		return

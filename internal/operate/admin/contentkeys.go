@@ -28,6 +28,8 @@ const (
 	pendingKeys media.Protection = "pending"
 )
 
+var errTooManyProtected = refusal(http.StatusBadRequest, "one request protects %d titles at most", maxProtected)
+
 // contentKeys gets the keys with which titles are encrypted.
 type contentKeys struct {
 	*decider
@@ -68,7 +70,7 @@ func (k *contentKeys) readProtectHeader(r *http.Request) (*protect.Request, erro
 // keysFor gives each title the wrapped keys that it should have. The titles need not exist yet.
 func (k *contentKeys) keysFor(ctx context.Context, request *protect.Request, ids []media.TitleID, dryRun bool) (importer.Keys, error) {
 	if len(ids) > maxProtected {
-		return nil, refusal(http.StatusBadRequest, "one request protects %d titles at most", maxProtected)
+		return nil, errTooManyProtected
 	}
 	titleStates, err := k.Ledger.TitleStates(ids)
 	if err == nil && !dryRun {

@@ -2,6 +2,7 @@ package admin
 
 import (
 	"context"
+	"encoding/binary"
 	"io"
 	"net/http"
 	"net/http/httptest"
@@ -62,11 +63,14 @@ func TestARepeatGetsTheFirstAnswer(t *testing.T) {
 	}
 }
 
+// keepsAnAnswer is false for the place of an import, which is kept in the same way.
+func keepsAnAnswer(cmd ledger.Command) bool { return len(cmd.Answer) > binary.MaxVarintLen64 }
+
 // diesBeforeItAnswers commits all but answers.
 type diesBeforeItAnswers struct{ Committer }
 
 func (d diesBeforeItAnswers) Commit(ctx context.Context, cmd ledger.Command) (*ledger.Result, error) {
-	if cmd.Answer != nil {
+	if keepsAnAnswer(cmd) {
 		return nil, errCutOff
 	}
 	return d.Committer.Commit(ctx, cmd)
@@ -157,7 +161,7 @@ type beforeItAnswers struct {
 }
 
 func (b *beforeItAnswers) Commit(ctx context.Context, cmd ledger.Command) (*ledger.Result, error) {
-	if cmd.Answer != nil {
+	if keepsAnAnswer(cmd) {
 		runOnce(&b.do)
 	}
 	return b.Committer.Commit(ctx, cmd)
@@ -181,4 +185,17 @@ func TestTwoAttemptsAtOnceStartOneImport(t *testing.T) {
 		require.Contains(t, f.send(t, "GET "+strings.TrimPrefix(ids[0], "/api/v1"), "").Body.String(), `"added":1`)
 	})
 	require.Equal(t, 1, f.probes)
+}
+
+func TestARepeatedImportThatCommitsItsRowsInOtherGroupsUndoesNothing(t *testing.T) {
+	f := newFollower(t)
+	f.handler.Commit = diesBeforeItAnswers{f}
+	f.handler.importing.importer.Sources = slowToRead{f, "/library/long.mp4"}
+	synctest.Test(t, func(t *testing.T) {
+		const route, csv = "POST /catalog?base=/library", "id,source,name\nfilm,film.mp4,First\nlong,long.mp4,\n"
+		require.Equal(t, http.StatusOK, f.sendWith(t, route, csv, api.IdempotencyHeader, "one").Code)
+		f.mustSend(t, "PATCH /titles/film", `{"name": "Later"}`)
+		require.Equal(t, http.StatusOK, f.sendWith(t, route, csv, api.IdempotencyHeader, "one").Code)
+	})
+	require.Equal(t, "Later", f.mustTitle(t, "film").Name)
 }

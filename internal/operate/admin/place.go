@@ -25,6 +25,7 @@ func (v *view) currentPlace() (string, error) {
 	if !v.Ledger.Has(member.Version5) || head.IsZero() {
 		head = merge.Stamp{TermID: merge.TermID(v.Consensus.History()), Index: v.Ledger.Applied()}
 	}
+	head.Index = min(head.Index, v.Ledger.Applied()) // the store has an entry a moment before cached titles show it
 	return head.String(), err
 }
 

@@ -13,31 +13,44 @@ import (
 
 var unprotecting = bulkChange{verb: "unprotect", maxTitles: catalog.MaxTitles, needsPlace: true}
 
-func (h *changeHandler) protectTitles(r *http.Request, asked api.ProtectRequest) (api.IDs, error) {
+func (h *changeHandler) protectTitles(r *http.Request, asked api.ProtectRequest) (api.Protected, error) {
 	ctx := r.Context()
 	request, err := h.contentKeys.readProtect(r, &asked.Protect)
 	if err != nil {
-		return api.IDs{}, err
+		return api.Protected{}, err
 	}
 	if len(asked.IDs) == 0 {
-		return api.IDs{}, refusal(http.StatusBadRequest, "name at least one title")
+		return api.Protected{}, refusal(http.StatusBadRequest, "name at least one title")
+	}
+	if len(asked.IDs) > maxProtected { // before their present keys are read
+		return api.Protected{}, errTooManyProtected
 	}
 	var edits []ledger.Edit
+	var had []media.Protection
 	for _, id := range asked.IDs {
-		if _, unknown := h.catalog.findWholeTitle(ctx, id); unknown != nil {
+		title, unknown := h.catalog.findWholeTitle(ctx, id)
+		if unknown != nil {
 			_, err := h.decide(ctx, func(*ledger.Command) error { return unknown }) // which succeeds for a repeat
-			return api.IDs{IDs: asked.IDs}, err
+			return api.Protected{IDs: asked.IDs}, err
 		}
 		edits = append(edits, ledger.Edit{ID: media.TitleID(id)})
+		had = append(had, title.Protection)
 	}
 	if err := h.editWithKeys(ctx, request, edits...); err != nil {
-		return api.IDs{}, err
+		return api.Protected{}, err
 	}
 	h.Log.Info("titles changed", "change", "protect", "count", len(edits), "first", asked.IDs[:min(len(edits), 20)])
-	return api.IDs{IDs: asked.IDs}, nil
+	reply := api.Protected{IDs: asked.IDs}
+	for i, edit := range edits {
+		if *edit.Protection == had[i] {
+			reply.Kept++
+		}
+	}
+	return reply, nil
 }
 
 // editWithKeys makes edits, and in the same step protects their titles, unless the request is nil.
+// It puts each title's keys into its edit.
 func (h *changeHandler) editWithKeys(ctx context.Context, request *protect.Request, edits ...ledger.Edit) error {
 	if request == nil {
 		return h.editTitles(ctx, edits...)

@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -105,6 +106,45 @@ func TestAKeyServerIsAskedOnceUnlessNewKeysAreWanted(t *testing.T) {
 	how.CPIX.NewKeys = true
 	require.NoError(t, f.client.Protect(t.Context(), []string{"a"}, how))
 	assert.Equal(t, string(server.Keys()[5].Secret[:]), f.secretOf(t, "a"))
+}
+
+func TestAKeyServerIsAskedAgainForAnotherAccountButNotForAnotherPassword(t *testing.T) {
+	f, server := newFollower(t), new(cpixtest.Server)
+	f.mustImport(t, twoTitles)
+	open := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		r.Header.Del("Authorization")
+		r.Header.Del("X-Api-Key")
+		server.ServeHTTP(w, r)
+	}))
+	defer open.Close()
+	address := strings.TrimPrefix(open.URL, "http://")
+	for _, next := range []struct {
+		user, query, header, value string
+		asks                       bool
+	}{
+		{query: "?account=trial", asks: true},
+		{query: "?account=live&token=1", asks: true},
+		{query: "?token=2&account=live"},
+		{user: "trial:1@", asks: true},
+		{user: "live:1@", asks: true},
+		{user: "live:2@"},
+		{header: "X-Tenant-Id", value: "trial", asks: true},
+		{header: "X-Tenant-Id", value: "live", asks: true},
+		{header: "x-tenant-id", value: "live"},
+		{header: "X-Api-Key", value: "1", asks: true},
+		{header: "X-Api-Key", value: "2"},
+		{header: "Authorization", value: "Basic YTox", asks: true}, // a:1
+		{header: "Authorization", value: "Basic YToy"},             // a:2
+		{header: "Authorization", value: "Basic Yjoy", asks: true}, // b:2
+	} {
+		how := api.Protect{CPIX: &api.KeyServer{URL: "http://" + next.user + address + next.query}}
+		if next.header != "" {
+			how.CPIX.Headers = map[string]string{next.header: next.value}
+		}
+		before := len(server.Keys())
+		require.NoError(t, f.client.Protect(t.Context(), []string{"a"}, how))
+		assert.Equal(t, next.asks, len(server.Keys()) > before, next)
+	}
 }
 
 func TestABadRequestToProtectChangesNothing(t *testing.T) {

@@ -18,8 +18,12 @@ import (
 	"github.com/wick-cluster/wick/internal/operate/catalog"
 )
 
-// maxRequest bounds every body but a catalogue's, or a list of ids.
-const maxRequest = 1 << 20
+const (
+	// maxRequest bounds every body but a catalogue's, or a list of ids.
+	maxRequest = 1 << 20
+	// maxValues bounds the values in a body of JSON.
+	maxValues = catalog.MaxTitles
+)
 
 // readJSON decodes a request's body, and passes over no part of it. An empty one leaves into as it is.
 func readJSON(r *http.Request, into any) error {
@@ -31,6 +35,10 @@ func readJSON(r *http.Request, into any) error {
 	body, err := io.ReadAll(http.MaxBytesReader(nil, r.Body, limit))
 	if _, large := errors.AsType[*http.MaxBytesError](err); large {
 		return tooLarge(limit)
+	}
+	// A value of three bytes may take a hundred once it is decoded. No id has a comma.
+	if bytes.Count(body, []byte(",")) > maxValues {
+		return refusal(http.StatusBadRequest, "the request lists too much: name from 1 to %d titles", catalog.MaxTitles)
 	}
 	if err == nil {
 		err = decodeWhole(body, into)

@@ -65,7 +65,7 @@ func newHandlers(d *decider) (h handlers) {
 
 func (h *Handler) routeTitles() {
 	serve(h, api.ListTitles, h.catalog.titles)
-	serve(h, api.SearchTitles, (&searcher{ledger: h.Ledger}).search)
+	serve(h, api.SearchTitles, (&searcher{ledger: h.Ledger, current: h.currentUnlessStale}).search)
 	serve(h, api.GetTitle, h.catalog.title)
 	serve(h, api.ListJobs, h.catalog.jobs)
 	serve(h, api.GetSegment, h.catalog.segment)
@@ -186,7 +186,11 @@ func (h *Handler) routeJSON(operation *api.Operation, answer func(*http.Request)
 		answer = h.takedowns.restricts(answer)
 	}
 	h.route(operation, func(w http.ResponseWriter, r *http.Request) {
+		body := &bodyInTurn{ReadCloser: r.Body, ctx: r.Context(), conn: http.NewResponseController(w), turns: h.largeBodies}
+		defer body.endTurn()
+		r.Body = body
 		reply, err := answer(r)
+		r.Body = body.ReadCloser
 		if err == nil && operation.Reads() { // the node may have caught up with a revocation meanwhile
 			err = h.checkCaller(callerOf(r.Context()))
 		}

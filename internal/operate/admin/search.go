@@ -29,7 +29,8 @@ const (
 
 // searcher finds titles in this node's ledger by words of their name or id.
 type searcher struct {
-	ledger *ledger.Ledger
+	ledger  *ledger.Ledger
+	current func(*http.Request) error // returns once the ledger is as new as a request needs
 
 	mu       sync.Mutex
 	index    map[media.TitleID]searchEntry // by the catalogue's id
@@ -45,6 +46,9 @@ func (s *searcher) search(r *http.Request) (api.Found, error) {
 	query := r.URL.Query().Get("q")
 	if utf8.RuneCountInString(query) > maxQuery {
 		return api.Found{}, refusal(http.StatusBadRequest, "a search is at most %d characters", maxQuery)
+	}
+	if err := s.current(r); err != nil {
+		return api.Found{}, err
 	}
 	titles, matches, err := s.find(strings.TrimSpace(query))
 	found := api.Found{Titles: []api.Title{}, Matches: matches}

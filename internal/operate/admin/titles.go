@@ -11,6 +11,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/media"
 	"github.com/wick-cluster/wick/internal/operate/admin/revise"
 	"github.com/wick-cluster/wick/internal/operate/api"
@@ -20,7 +21,6 @@ import (
 const (
 	defaultPage = 100
 	maxPage     = 50_000
-	walkBatch   = 1000
 	sealedPoll  = 20 * time.Millisecond
 )
 
@@ -125,34 +125,41 @@ func (h *titleHandler) titles(r *http.Request) (_ api.TitlePage, err error) {
 	if err != nil {
 		return api.TitlePage{}, err
 	}
-	return h.titlePage(r.Context(), after, limit, unwanted)
+	ranking, err := h.ranking(r, after)
+	if err != nil {
+		return api.TitlePage{}, err
+	}
+	page, err := h.titlePage(r.Context(), ranking, limit, unwanted)
+	return page, cmp.Or(err, ranking.Close())
 }
 
-// titlePage walks the catalogue from a place until it has a full page, and has seen that another title follows.
-func (h *titleHandler) titlePage(ctx context.Context, after *media.Title, limit int, unwanted func(api.Title) bool) (api.TitlePage, error) {
+// ranking does not wait for a large change if the read may be stale, since it takes a majority to finish one.
+func (h *titleHandler) ranking(r *http.Request, after *media.Title) (*ledger.Ranking, error) {
+	if isStale(r) {
+		return h.Ledger.Ranking(after)
+	}
+	return betweenChanges(r.Context(), h.view, func() (*ledger.Ranking, error) { return h.Ledger.Ranking(after) })
+}
+
+// titlePage walks the catalogue until it has a full page, and has seen that another title follows.
+func (h *titleHandler) titlePage(ctx context.Context, ranking *ledger.Ranking, limit int, unwanted func(api.Title) bool) (api.TitlePage, error) {
 	page := api.TitlePage{Titles: []api.Title{}}
 	var lastListed *media.Title
-	for batch := limit + 1; ctx.Err() == nil; batch = walkBatch {
-		titles, err := h.Ledger.TitlesByPopularity(after, batch)
-		if err != nil {
+	for ctx.Err() == nil {
+		title, err := ranking.Next()
+		if title == nil || err != nil {
 			return page, err
 		}
-		for _, title := range titles {
-			described := describe(title)
-			if unwanted(described) {
-				continue
-			}
-			if len(page.Titles) == limit {
-				page.Next = h.cursorOf(lastListed)
-				return page, nil
-			}
-			page.Titles = append(page.Titles, described)
-			lastListed = title
+		described := describe(title)
+		if unwanted(described) {
+			continue
 		}
-		if len(titles) < batch {
+		if len(page.Titles) == limit {
+			page.Next = h.cursorOf(lastListed)
 			return page, nil
 		}
-		after = titles[batch-1]
+		page.Titles = append(page.Titles, described)
+		lastListed = title
 	}
 	return page, ctx.Err()
 }

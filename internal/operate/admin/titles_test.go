@@ -16,7 +16,7 @@ func TestAListByStateHasAllSuchTitlesAndNoOthers(t *testing.T) {
 	f := newFollower(t)
 	var rows strings.Builder
 	rows.WriteString("id,duration,popularity,available_from,available_until\nover,5,9,,2001-01-01\n")
-	for i := range 2 * walkBatch {
+	for i := range 2000 {
 		from := ""
 		if i%600 == 1 {
 			from = "2999-01-01"

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"context"
 	"errors"
 	"io"
 	"net/http"
@@ -28,4 +29,42 @@ func (u upload) Read(p []byte) (int, error) {
 		_ = u.conn.SetReadDeadline(time.Time{})
 	}
 	return n, err
+}
+
+// maxLargeBodies is how many requests with long lists of ids a node serves at once. Each may take some hundred megabytes.
+const maxLargeBodies = 2
+
+// bodyInTurn is a request's body that waits for its turn once it has proved to be larger than maxRequest.
+type bodyInTurn struct {
+	io.ReadCloser
+	ctx   context.Context
+	conn  *http.ResponseController
+	turns chan struct{}
+
+	read    int
+	hasTurn bool
+}
+
+func (b *bodyInTurn) Read(p []byte) (int, error) {
+	if b.read > maxRequest && !b.hasTurn {
+		select {
+		case b.turns <- struct{}{}:
+			b.hasTurn = true
+		case <-b.ctx.Done():
+			return 0, b.ctx.Err()
+		}
+		_ = b.conn.SetReadDeadline(time.Now().Add(uploadPause)) // the wait may have used up the server's time for a body
+	}
+	n, err := b.ReadCloser.Read(p)
+	b.read += n
+	if b.hasTurn && errors.Is(err, io.EOF) {
+		_ = b.conn.SetReadDeadline(time.Time{})
+	}
+	return n, err
+}
+
+func (b *bodyInTurn) endTurn() {
+	if b.hasTurn {
+		<-b.turns
+	}
 }

@@ -2,6 +2,7 @@ package admin
 
 import (
 	"context"
+	"io"
 	"net/http"
 	"slices"
 
@@ -32,25 +33,25 @@ func (v *view) currentUnlessStale(r *http.Request) error {
 	if isStale(r) {
 		return nil
 	}
-	if err := v.current(r.Context()); err != nil {
-		return err
-	}
-	if r.PathValue("id") != "" { // one title is never half changed
-		return nil
-	}
-	err := v.awaitSealed(r.Context())
-	v.tellPlace(callerOf(r.Context()))
-	return err
+	return v.current(r.Context())
 }
 
-// awaitSealed waits until the large changes that are under way have been applied, so that a list shows all of each.
-func (v *view) awaitSealed(ctx context.Context) error {
+// betweenChanges takes a snapshot of the ledger that has all of each large change, or none of it.
+func betweenChanges[Snapshot io.Closer](ctx context.Context, v *view, take func() (Snapshot, error)) (none Snapshot, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, commitTimeout)
 	defer cancel()
-	for slices.ContainsFunc(v.Ledger.StagedChanges(), ledger.StagedChange.Sealed) {
-		if !sleep.For(ctx, sealedPoll) {
-			return refusal(http.StatusServiceUnavailable, "a large change of the catalogue is still being applied")
+	for ctx.Err() == nil {
+		version := v.Ledger.CatalogVersion()
+		if slices.ContainsFunc(v.Ledger.StagedChanges(), ledger.StagedChange.Sealed) {
+			sleep.For(ctx, sealedPoll)
+			continue
 		}
+		v.tellPlace(callerOf(ctx))
+		snapshot, err := take()
+		if err != nil || v.Ledger.CatalogVersion() == version {
+			return snapshot, err
+		}
+		_ = snapshot.Close() // nothing was read from it
 	}
-	return nil
+	return none, refusal(http.StatusServiceUnavailable, "a large change of the catalogue is still being applied")
 }

@@ -41,6 +41,13 @@ type ProtectRequest struct {
 	Protect
 }
 
+// Protected names the titles that are now encrypted.
+type Protected struct {
+	IDs []string `json:"ids"`
+	// Kept counts those that had these keys already, or keys from this server and account.
+	Kept int `json:"kept,omitempty"`
+}
+
 // KeyInUse is what is public about one of a protected title's keys.
 type KeyInUse struct {
 	Scheme  string   `json:"scheme" enum:"cbcs,cenc"`
@@ -52,7 +59,14 @@ type KeyInUse struct {
 
 // Protect encrypts titles, and takes their other URLs down.
 func (c *Client) Protect(ctx context.Context, ids []string, how Protect) error {
-	return ProtectTitles.do(ctx, c, ProtectRequest{ids, how})
+	_, err := c.ProtectAndCount(ctx, ids, how)
+	return err
+}
+
+// ProtectAndCount is Protect, and says how many of the titles kept the keys that they had.
+func (c *Client) ProtectAndCount(ctx context.Context, ids []string, how Protect) (kept int, _ error) {
+	reply, err := ProtectTitles.call(ctx, c, ProtectRequest{ids, how})
+	return reply.Kept, err
 }
 
 // Unprotect undoes Protect.

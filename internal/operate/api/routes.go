@@ -16,6 +16,7 @@ var (
 	// SearchTitles finds the 50 most popular titles whose name or id holds every word.
 	SearchTitles = route[None, Found]("searchTitles", "GET /search", Options{Role: RoleTitles, Query: []Parameter{
 		{"q", "string", "Up to 400 characters.", nil},
+		stale,
 	}})
 	// GetTitle gives a title's source, tracks, revisions, size and health. In all paths, a title's id stands
 	// for its current revision, and one such as `film~1` names a revision.
@@ -47,7 +48,7 @@ var (
 	ReleaseTitles = route[IDs, IDs]("releaseTitles", "POST /catalog/release", changesTitles)
 	// ProtectTitles serves titles only encrypted. Every other URL of theirs stops working. A key server that fails
 	// gives 424, and nothing is changed. To replace a title's keys needs `Wick-Place`.
-	ProtectTitles = route[ProtectRequest, IDs]("protectTitles", "POST /catalog/protect", takesTitlesDown)
+	ProtectTitles = route[ProtectRequest, Protected]("protectTitles", "POST /catalog/protect", takesTitlesDown)
 	// UnprotectTitles serves protected titles in clear again. It needs `Wick-Place`.
 	UnprotectTitles = route[IDs, IDs]("unprotectTitles", "POST /catalog/unprotect", changesTitles)
 	// PromoteTitles gives new viewers the staged revisions of up to 500 titles. It needs `Wick-Place`.

@@ -123,6 +123,12 @@ func (im *Importer) Begin(place member.LogIndex) *Import {
 	return &Import{Importer: im, place: place, Board: &Board{}}
 }
 
+// Place is the position in the log after which the import yields to every decision.
+func (r *Import) Place() member.LogIndex { return r.place }
+
+// Resume gives the import the place of an earlier attempt at it. Call it before Run.
+func (r *Import) Resume(place member.LogIndex) { r.place = place }
+
 // Run imports the rows. A bad row refuses the import, unless the request skips bad ones: see flow.go. It calls
 // progress, one call at a time, as sources are looked at.
 func (r *Import) Run(ctx context.Context, progress func(api.ImportProgress)) (api.ImportResult, error) {
@@ -241,8 +247,9 @@ func (r *Import) commit(ctx context.Context, findings []finding) (*change, error
 			return c, nil
 		}
 		c.Since, c.Defaults, c.Once = r.place, r.Defaults, r.subjectOf(c, findings)
-		if r.Ledger.Has(member.Version7) { // a revision that loses is a bad row, which may refuse the others
-			c.Requires = ledger.EveryRevision
+		if r.Ledger.Has(member.Version7) {
+			c.Requires = ledger.EveryRevision // one that loses is a bad row, which may refuse the others
+			c.Growth = c.growth()
 		}
 		result, err := r.Commit(ctx, c.Command)
 		if err == nil {

@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"runtime/debug"
 
+	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/operate/catalog"
 )
 
@@ -61,4 +62,12 @@ func (r *Import) checkSize(c *change) error {
 		return refusal(http.StatusConflict, fmt.Errorf("the cluster has %d titles and can't take %d more, since its limit is %d", titles, c.Added, MaxTitles))
 	}
 	return nil
+}
+
+// growth has the ledger check the size again, since another node may be adding titles too.
+func (c *change) growth() *ledger.Growth {
+	if c.Added == 0 {
+		return nil
+	}
+	return &ledger.Growth{Adds: uint64(c.Added), Limit: MaxTitles}
 }

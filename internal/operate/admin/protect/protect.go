@@ -6,7 +6,6 @@ package protect
 import (
 	"cmp"
 	"context"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"net/url"
@@ -15,7 +14,6 @@ import (
 	"golang.org/x/net/http/httpguts"
 
 	"github.com/wick-cluster/wick/internal/encode/cenc"
-	"github.com/wick-cluster/wick/internal/encode/source"
 	"github.com/wick-cluster/wick/internal/media"
 	"github.com/wick-cluster/wick/internal/operate/api"
 	"github.com/wick-cluster/wick/internal/operate/cpix"
@@ -151,19 +149,11 @@ func readKey(asked api.GivenKey) (givenKey, error) {
 	return givenKey{cenc.Key{ID: id, Secret: secret, IV: iv}, goodIV}, nil
 }
 
-// fingerprint stands for what a key server is asked. It leaves out passwords, so that a new one costs no new keys.
-func (r *Request) fingerprint() string {
-	if r.server == nil {
-		return ""
-	}
-	return fmt.Sprintf("%.12x", sha256.Sum256(fmt.Append(nil, source.Redact(r.server.URL), r.schemes, r.systems)))
-}
-
 // IsMetBy reports whether a title's present keys are what the request asks for. It then keeps them and its URLs,
 // so a repeat stops no viewer.
 func (r *Request) IsMetBy(title media.TitleID, present *drm.Protection) bool {
 	if r.server != nil {
-		return !r.server.NewKeys && present.Request == r.fingerprint()
+		return !r.server.NewKeys && r.hasFingerprint(present.Request)
 	}
 	return slices.EqualFunc(present.Sets, r.schemes, func(set *drm.Set, scheme cenc.Scheme) bool {
 		given := r.givenSet(title, scheme)

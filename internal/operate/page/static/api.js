@@ -109,7 +109,7 @@ export const getCluster = () => call("cluster?health=1");
 export const getStarts = () => call("starts");
 
 /** @type {(words: string) => Promise<{ titles: Title[], matches: number }>} */
-export const search = (words) => call(`search?q=${encodeURIComponent(words)}`);
+export const search = (words) => call(`search?stale=1&q=${encodeURIComponent(words)}`);
 
 /** @type {(id: string, down: string[]) => Promise<SavedTitle>} */
 export const getTitle = (id, down) => call(`titles/${encodeURIComponent(id)}?stale=1&down=${down}`);
