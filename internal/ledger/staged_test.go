@@ -66,7 +66,7 @@ func TestABackupHasNoPieceOfAStagedChange(t *testing.T) {
 func TestASealedChangeKeepsItsRoomInTheCatalogue(t *testing.T) {
 	const limit = 3*partTitles + 1
 	first := fixture{OpenMemory(), t}
-	seal := first.stage("import", Command{Titles: catalogue(limit - 1), Growth: &Growth{Adds: limit - 1, Limit: limit}})
+	seal := first.stage("large", Command{Titles: catalogue(limit - 1), Growth: &Growth{Adds: limit - 1, Limit: limit}})
 	require.Empty(t, first.run(seal.Command()).Refused)
 	f := fixture{OpenMemory(), t}
 	_, err := f.Restore(bytes.NewReader(first.snapshot()))

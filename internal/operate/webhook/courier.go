@@ -57,6 +57,7 @@ func (cfg Config) Run(ctx context.Context) {
 	var couriers sync.WaitGroup
 	defer couriers.Wait()
 	couriers.Go(func() { cfg.watchForRollback(ctx) })
+	news := newBulletin(cfg.Ledger)
 	running := map[job]context.CancelFunc{}
 	for sleep.UntilTick(ctx, lookEvery) {
 		wanted := map[job]Hook{}
@@ -76,7 +77,7 @@ func (cfg Config) Run(ctx context.Context) {
 				own, stop := context.WithCancel(ctx)
 				running[j] = stop
 				couriers.Go(func() {
-					if unconfirmed := cfg.keepDelivering(own, hook, j.epoch); len(unconfirmed) > 0 {
+					if unconfirmed := cfg.keepDelivering(own, news, hook, j.epoch); len(unconfirmed) > 0 {
 						cfg.raise(ctx, hook, unconfirmed)
 					}
 				})
@@ -87,16 +88,17 @@ func (cfg Config) Run(ctx context.Context) {
 
 // keepDelivering starts afresh from the ledger after any failure of the cluster's own. When ctx ends, it gives the
 // events that it may have posted after its epoch did.
-func (cfg Config) keepDelivering(ctx context.Context, hook Hook, epoch member.Epoch) doubt {
+func (cfg Config) keepDelivering(ctx context.Context, news *bulletin, hook Hook, epoch member.Epoch) doubt {
 	unconfirmed := doubt{}
 	for {
 		err := cfg.Barrier(ctx)
 		if err == nil {
 			c := &courier{
-				Config: cfg, hook: hook, titles: newTitles(cfg.Ledger), told: loadTold(cfg.Ledger, hook),
+				Config: cfg, hook: hook, news: news, told: loadTold(cfg.Ledger, hook),
 				retries: map[subject]retry{}, trouble: hook.Trouble(cfg.Ledger), epoch: epoch, unconfirmed: unconfirmed,
 			}
 			err = contain.Run(func() error { return c.run(ctx) })
+			news.leave(c)
 		}
 		if !sleep.For(ctx, firstRetry) {
 			return unconfirmed
@@ -108,9 +110,10 @@ func (cfg Config) keepDelivering(ctx context.Context, hook Hook, epoch member.Ep
 // courier delivers one hook's events.
 type courier struct {
 	Config
-	hook   Hook
-	titles *titles
-	told   *told
+	hook  Hook
+	news  *bulletin
+	facts factTree // as of the last look
+	told  *told
 
 	epoch       member.Epoch
 	unconfirmed doubt // what was posted since this node last made sure that it coordinates
@@ -185,19 +188,19 @@ func (c *courier) confirmEpoch(ctx context.Context, round []subject) error {
 
 // look lists the subjects that have changed, and those whose retry is due.
 func (c *courier) look(ctx context.Context) error {
-	changed, err := c.titles.refresh()
+	facts, changed, err := c.news.look(c)
 	if err != nil {
 		return err
 	}
+	c.facts = facts
 	changed = append(changed, c.told.settleDoubts(c.Ledger)...)
-	changed = slices.DeleteFunc(changed, func(s subject) bool { return !c.isDue(s) })
+	changed = c.dueByShard(changed)
 	// A cache that is purged any sooner could fill again from a node that is cut off.
 	if slices.ContainsFunc(changed, c.isTakedown) {
 		if _, err := c.AwaitTakedown(ctx); err != nil {
 			return err
 		}
 	}
-	slices.SortFunc(changed, func(a, b subject) int { return cmp.Compare(shardOf(a), shardOf(b)) })
 	for _, s := range changed {
 		c.list(s, otherLine)
 	}
@@ -211,21 +214,35 @@ func (c *courier) look(ctx context.Context) error {
 	return nil
 }
 
+// dueByShard keeps the subjects that are due, in order of shard. It has one shard decoded at a time.
+func (c *courier) dueByShard(subjects []subject) []subject {
+	slices.SortFunc(subjects, func(a, b subject) int { return cmp.Compare(shardOf(a), shardOf(b)) })
+	defer c.told.dropDecoded()
+	shard := 0
+	return slices.DeleteFunc(subjects, func(s subject) bool {
+		if shardOf(s) != shard {
+			shard = shardOf(s)
+			c.told.dropDecoded()
+		}
+		return !c.isDue(s)
+	})
+}
+
 func (c *courier) isTakedown(s subject) bool {
-	kind := c.titles.facts[s].Type
+	kind := c.facts.of(s).Type
 	return kind == withdrawn || kind == gone
 }
 
 func (c *courier) isDue(s subject) bool {
-	f, holds := c.titles.facts[s]
+	f := c.facts.of(s)
 	last := c.told.get(s)
 	delivered := last.Delivered && last.Version == f.version
-	return holds && !delivered
+	return f.Type != "" && !delivered
 }
 
 // list puts a subject in its line, which is the given one unless its event has failed or is a takedown.
 func (c *courier) list(s subject, line int) {
-	failed := c.retries[s].version == c.titles.facts[s].version
+	failed := c.retries[s].version == c.facts.of(s).version
 	switch {
 	case failed && c.isTakedown(s):
 		line = failedTakedownLine
@@ -247,7 +264,7 @@ func (c *courier) nextRound() (round []subject) {
 		}
 	}
 	for _, s := range round {
-		last, version := c.told.get(s), c.titles.facts[s].version
+		last, version := c.told.get(s), c.facts.of(s).version
 		if last.Version != version {
 			c.told.set(s, notice{Version: version, Serial: rand.Uint32()})
 		}
@@ -266,12 +283,19 @@ func (c *courier) takeFrom(waiting *[]subject, round []subject, size int) []subj
 			round = append(round, s)
 		}
 	}
+	if len(*waiting) == 0 {
+		*waiting = nil // frees its array
+	}
 	return round
 }
 
 // post attempts a round's events until their time is up or too many have failed. It lists the others again.
 func (c *courier) post(ctx context.Context, round []subject) (failures int) {
 	errs, began := make([]error, len(round)), time.Now()
+	ids := make([]string, len(round))
+	for i, s := range round {
+		ids[i] = c.told.eventID(s)
+	}
 	var taken, failed atomic.Int64
 	var posters sync.WaitGroup
 	for range min(postsAtOnce, len(round)) {
@@ -281,7 +305,7 @@ func (c *courier) post(ctx context.Context, round []subject) (failures int) {
 				if i >= len(round) {
 					return
 				}
-				errs[i] = c.hook.post(ctx, c.Transport, c.told.eventID(round[i]), c.titles.facts[round[i]].Event)
+				errs[i] = c.hook.post(ctx, c.Transport, ids[i], c.facts.of(round[i]).Event)
 				if errs[i] != nil {
 					failed.Add(1)
 				}

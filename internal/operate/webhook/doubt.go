@@ -57,8 +57,8 @@ func (t *told) settleDoubts(l *ledger.Ledger) (forgotten []subject) {
 		t.settled = append(t.settled, setting.Name)
 		var d doubt
 		_ = codec.Unmarshal(setting.Value, &d) // one that can't be read doubts all
-		for _, shard := range t.notices {
-			for s, last := range shard {
+		for shard := range shards {
+			for s, last := range t.decoded(shard) {
 				late, named := d[s]
 				overtaken := named && late != last.Serial
 				if overtaken || len(d) == 0 {

@@ -26,7 +26,7 @@ func TestAStagedMastersFaultBreaksTheTitleOnlyOnceItIsPromoted(t *testing.T) {
 		latest := func() fact {
 			_, err := titles.refresh()
 			require.NoError(t, err)
-			return titles.facts[subject{Title: "a"}]
+			return titles.facts.of(subject{Title: "a"})
 		}
 		require.Equal(t, ready, latest().Type)
 		w.edit(ledger.Edit{ID: "a", Held: new(media.TitleID)})

@@ -42,7 +42,7 @@ func newFact(kind string, data api.EventData, decided member.LogIndex) fact {
 // titles follows the catalogue. After one walk, it reads only the titles that may have changed.
 type titles struct {
 	ledger *ledger.Ledger
-	facts  map[subject]fact
+	facts  factTree
 
 	walked  bool
 	version uint64 // of the catalogue
@@ -54,7 +54,7 @@ type titles struct {
 }
 
 func newTitles(l *ledger.Ledger) *titles {
-	return &titles{ledger: l, facts: map[subject]fact{}, dates: map[media.TitleID]media.Date{}}
+	return &titles{ledger: l, facts: newFactTree(), dates: map[media.TitleID]media.Date{}}
 }
 
 // refresh brings the facts up to date, and lists those that are new. After an error it must not be used again.
@@ -76,9 +76,9 @@ func (t *titles) refresh() (changed []subject, _ error) {
 		for _, s := range []subject{{Title: id}, {Title: id, Warmth: true}} {
 			next, holds := facts[s]
 			if !holds {
-				delete(t.facts, s)
-			} else if next.version != t.facts[s].version {
-				t.facts[s] = next
+				t.facts.Delete(s.key())
+			} else if next.version != t.facts.of(s).version {
+				t.facts.ReplaceOrInsert(&next)
 				changed = append(changed, s)
 			}
 		}

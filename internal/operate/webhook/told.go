@@ -25,9 +25,10 @@ type notice struct {
 // told is what one receiver was told.
 type told struct {
 	hook    Hook
-	notices [shards]map[subject]notice
-	unsaved map[int]bool // shards
-	settled []string     // the names of doubts that are to be deleted
+	encoded [shards][]byte
+	notices [shards]map[subject]notice // nil until it is needed
+	unsaved map[int]bool               // shards
+	settled []string                   // the names of doubts that are to be deleted
 }
 
 func shardOf(s subject) int { return int(crc32.ChecksumIEEE([]byte(s.Title)) % shards) }
@@ -39,18 +40,32 @@ func (t *told) settingName(shard int) string {
 func loadTold(l *ledger.Ledger, hook Hook) *told {
 	t := &told{hook: hook, unsaved: map[int]bool{}}
 	for shard := range shards {
-		t.notices[shard] = map[subject]notice{}
-		if value, exists := l.Setting(t.settingName(shard)); exists {
-			_ = codec.Unmarshal(value, &t.notices[shard]) // what can't be read is told again
-		}
+		t.encoded[shard], _ = l.Setting(t.settingName(shard))
 	}
 	return t
 }
 
-func (t *told) get(s subject) notice { return t.notices[shardOf(s)][s] }
+func (t *told) decoded(shard int) map[subject]notice {
+	if t.notices[shard] == nil {
+		t.notices[shard] = map[subject]notice{}
+		_ = codec.Unmarshal(t.encoded[shard], &t.notices[shard]) // what can't be read is told again
+	}
+	return t.notices[shard]
+}
+
+// dropDecoded keeps only the encoded form of the shards that are saved, which is a third of the size.
+func (t *told) dropDecoded() {
+	for shard := range shards {
+		if !t.unsaved[shard] {
+			t.notices[shard] = nil
+		}
+	}
+}
+
+func (t *told) get(s subject) notice { return t.decoded(shardOf(s))[s] }
 
 func (t *told) set(s subject, n notice) {
-	t.notices[shardOf(s)][s] = n
+	t.decoded(shardOf(s))[s] = n
 	t.unsaved[shardOf(s)] = true
 }
 
@@ -64,6 +79,7 @@ func (t *told) eventID(s subject) string {
 func (t *told) takeUnsaved() (settings []ledger.Setting) {
 	for shard := range t.unsaved {
 		value, _ := cbor.Marshal(t.notices[shard]) // strings and numbers can't fail
+		t.encoded[shard] = value
 		settings = append(settings, ledger.Setting{Name: t.settingName(shard), Value: value})
 	}
 	for _, name := range t.settled { // last, since the settings may take several commits
