@@ -8,10 +8,13 @@
 // The file is a series of frames. Each is a merge.State with the restrictions, tombstones and credentials that
 // changed since the frame before, and a head, which says how far the log had come. The file is rewritten only from
 // a ledger that has all of it, so no rewrite loses a decision.
+//
+// With the keys of a million titles the file has a gigabyte, so only one frame's titles are in memory at a time.
 package decisions
 
 import (
 	"encoding/binary"
+	"errors"
 	"hash/crc32"
 	"iter"
 	"slices"
@@ -34,7 +37,9 @@ const fileName = "decisions.5"
 // Store is the folder of a node's copies.
 type Store interface {
 	ReadNote(name string) ([]byte, error)
+	ReadNoteAt(name string, offset, size int) ([]byte, error)
 	WriteNote(name string, data []byte) error
+	RenameNote(from, to string) error
 	AppendNote(name string, data []byte, sync bool) error
 	RemoveNote(name string) error
 }
@@ -65,27 +70,53 @@ const frameHeader = 8
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
-func appendFrame(data []byte, f frame) []byte {
+func (f frame) encode() []byte {
 	body, _ := cbor.Marshal(f) // plain data
-	data = binary.BigEndian.AppendUint32(data, uint32(len(body)))
+	data := binary.BigEndian.AppendUint32(nil, uint32(len(body)))
 	data = binary.BigEndian.AppendUint32(data, crc32.Checksum(body, castagnoli))
 	return append(data, body...)
 }
 
-// parseFrames stops at a frame that is torn or damaged, and then reports false. Every other node has a file too.
-func parseFrames(data []byte) (frames []frame, whole bool) {
-	for len(data) >= frameHeader {
-		size, sum, rest := binary.BigEndian.Uint32(data), binary.BigEndian.Uint32(data[4:]), data[frameHeader:]
-		if uint64(size) > uint64(len(rest)) || crc32.Checksum(rest[:size], castagnoli) != sum {
-			break
-		}
-		var f frame
-		if codec.Unmarshal(rest[:size], &f) != nil {
-			break
-		}
-		frames, data = append(frames, f), rest[size:]
+// readFrame gives the frame at an offset, and where the next begins. That is zero if the frame is missing, torn or damaged.
+func readFrame(store Store, offset int) (f frame, next int, _ error) {
+	header, err := store.ReadNoteAt(fileName, offset, frameHeader)
+	if len(header) < frameHeader {
+		return f, 0, err
 	}
-	return frames, len(data) == 0
+	size, sum := int(binary.BigEndian.Uint32(header)), binary.BigEndian.Uint32(header[4:])
+	body, err := store.ReadNoteAt(fileName, offset+frameHeader, size)
+	if len(body) < size || crc32.Checksum(body, castagnoli) != sum || codec.Unmarshal(body, &f) != nil {
+		return frame{}, 0, err
+	}
+	return f, offset + frameHeader + size, nil
+}
+
+// outline is a file without its titles.
+type outline struct {
+	frames []frame
+	titled []int // the offsets of the frames that have titles
+	size   int
+	whole  bool // nothing follows those frames
+}
+
+// readOutline stops at a frame that is torn or damaged. Every other node has a file too.
+func readOutline(store Store) (o outline, _ error) {
+	for {
+		f, next, err := readFrame(store, o.size)
+		if err != nil {
+			return o, err
+		}
+		if next == 0 {
+			rest, err := store.ReadNoteAt(fileName, o.size, 1)
+			o.whole = len(rest) == 0
+			return o, err
+		}
+		if len(f.Titles) > 0 {
+			o.titled = append(o.titled, o.size)
+		}
+		f.Titles = nil
+		o.frames, o.size = append(o.frames, f), next
+	}
 }
 
 // summary is the frames, joined, without their titles.
@@ -137,7 +168,7 @@ func (f *File) load() error {
 	if f.read {
 		return nil
 	}
-	data, err := f.store.ReadNote(fileName)
+	file, err := readOutline(f.store)
 	if err != nil {
 		return err
 	}
@@ -145,13 +176,12 @@ func (f *File) load() error {
 	if err != nil {
 		return err
 	}
-	frames, whole := parseFrames(data)
 	f.read, f.hasOld = true, len(old.State.Heads) > 0
 	f.foreign = !ownsOldDeletions(f.store, f.history)
-	f.oldCredentials = len(frames) == 0 && old.State.Credentials != nil
-	f.take(append([]frame{old}, frames...))
-	if whole && !f.hasOld {
-		f.size, f.base = len(data), len(data)
+	f.oldCredentials = len(file.frames) == 0 && old.State.Credentials != nil
+	f.take(append([]frame{old}, file.frames...))
+	if file.whole && !f.hasOld {
+		f.size, f.base = file.size, file.size
 	}
 	return nil
 }
@@ -177,10 +207,10 @@ func (f *File) take(frames []frame) {
 
 // Empty reports whether a folder remembers no decision that a new cluster would undo.
 func Empty(store Store) bool {
-	data, _ := store.ReadNote(fileName)
-	frames, _ := parseFrames(data)
+	file, _ := readOutline(store)
 	old, _ := readOldNotes(store)
-	return !slices.ContainsFunc(append(frames, old), func(f frame) bool { return len(f.Titles)+len(f.State.Credentials) > 0 })
+	decides := func(f frame) bool { return len(f.Titles)+len(f.State.Credentials) > 0 }
+	return len(file.titled) == 0 && !slices.ContainsFunc(append(file.frames, old), decides)
 }
 
 // Unmerged reports whether a ledger may still lack a takedown that the file had when the node started.
@@ -203,27 +233,44 @@ func (f *File) Revoked() (ids []string) {
 
 // source gives all that the file holds.
 func (f *File) source() (merge.Source, error) {
-	data, err := f.store.ReadNote(fileName)
+	file, err := readOutline(f.store)
 	if err != nil {
 		return merge.Source{}, err
 	}
 	old, err := readOldNotes(f.store)
-	frames, _ := parseFrames(data)
 	unstamped := !slices.ContainsFunc(f.summary.Heads, func(head merge.Stamp) bool { return head.Index != unplaced })
-	return merge.Source{State: f.summary.State, Walk: walk(append([]frame{old}, frames...)), Foreign: f.foreign, Vouched: unstamped}, err
+	return merge.Source{State: f.summary.State, Walk: walk(f.backward(file, old)), Foreign: f.foreign, Vouched: unstamped}, err
+}
+
+var errChanged = errors.New("the file of decisions changed while it was being read")
+
+// backward reads the frames that have titles from the last back, and ends with the one from an earlier release's notes.
+func (f *File) backward(file outline, old frame) iter.Seq2[frame, error] {
+	return func(yield func(frame, error) bool) {
+		for _, offset := range slices.Backward(file.titled) {
+			read, next, err := readFrame(f.store, offset)
+			if next == 0 && err == nil {
+				err = errChanged
+			}
+			if !yield(read, err) {
+				return
+			}
+		}
+		yield(old, nil)
+	}
 }
 
 // walk goes from the last frame back. Only a title's last mention gives its media: a node notes a source's
 // digest or new place without a decision, so no stamp would tell the later plan from the earlier.
-func walk(frames []frame) iter.Seq2[merge.Title, error] {
+func walk(frames iter.Seq2[frame, error]) iter.Seq2[merge.Title, error] {
 	return func(yield func(merge.Title, error) bool) {
 		seen := map[media.TitleID]bool{}
-		for _, f := range slices.Backward(frames) {
-			if len(f.Titles) == 0 {
-				continue
-			}
+		for f, err := range frames {
 			var titles []merge.Title
-			if err := codec.Unmarshal(f.Titles, &titles); err != nil {
+			if len(f.Titles) > 0 {
+				err = codec.Unmarshal(f.Titles, &titles)
+			}
+			if err != nil {
 				yield(merge.Title{}, err)
 				return
 			}

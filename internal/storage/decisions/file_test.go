@@ -288,9 +288,18 @@ func FuzzFrames(f *testing.F) {
 	f.Add(whole)
 	f.Add(whole[:len(whole)-1])
 	f.Fuzz(func(t *testing.T, data []byte) {
-		frames, _ := parseFrames(data)
-		again, whole := parseFrames(encode(frames))
-		require.True(t, whole)
-		require.Len(t, again, len(frames))
+		read := func(data []byte) outline {
+			require.NoError(t, store.WriteNote(fileName, data))
+			file, err := readOutline(store)
+			require.NoError(t, err)
+			return file
+		}
+		frames, encoded := read(data).frames, []byte{}
+		for _, f := range frames {
+			encoded = append(encoded, f.encode()...)
+		}
+		again := read(encoded)
+		require.True(t, again.whole)
+		require.Len(t, again.frames, len(frames))
 	})
 }

@@ -101,34 +101,63 @@ func (f *File) append(view *ledger.View, changed []media.TitleID) error {
 			}
 		}
 	}
-	frames, err := framesOf(view, ids, f.summary)
-	if err != nil {
-		return err
+	var written []frame
+	size := f.size
+	for next, err := range framesOf(view, ids, f.summary) {
+		if err != nil {
+			return err
+		}
+		if len(changed)+len(next.State.Trail)+len(next.State.Credentials) == 0 {
+			return nil
+		}
+		data := next.encode()
+		f.size = 0 // until the last frame is written, its end may be torn
+		if err := f.store.AppendNote(fileName, data, true); err != nil {
+			return err
+		}
+		next.Titles = nil
+		written, size = append(written, next), size+len(data)
 	}
-	if first := frames[0].State; len(changed)+len(first.Trail)+len(first.Credentials) == 0 {
-		return nil
-	}
-	data := encode(frames)
-	if err := f.store.AppendNote(fileName, data, true); err != nil {
-		f.size = 0 // its end may be torn
-		return err
-	}
-	f.size += len(data)
-	f.take(frames)
+	f.size = size
+	f.take(written)
 	return nil
 }
 
+// nextName is the file's while it is being rewritten.
+const nextName = fileName + ".next"
+
+// writeNext writes all that a view has under nextName, and gives the frames without their titles.
+func (f *File) writeNext(view *ledger.View) (written []frame, size int, _ error) {
+	for next, err := range framesOf(view, view.IDs(), summary{}) {
+		if err != nil {
+			return nil, 0, err
+		}
+		data := next.encode()
+		if size == 0 {
+			err = f.store.WriteNote(nextName, data)
+		} else {
+			err = f.store.AppendNote(nextName, data, true)
+		}
+		if err != nil {
+			return nil, 0, err
+		}
+		next.Titles = nil
+		written, size = append(written, next), size+len(data)
+	}
+	return written, size, nil
+}
+
 func (f *File) rewrite(view *ledger.View) error {
-	frames, err := framesOf(view, view.IDs(), summary{})
-	if err != nil {
-		return err
-	}
-	data := encode(frames)
 	f.size = 0
-	if err := f.store.WriteNote(fileName, data); err != nil {
+	frames, size, err := f.writeNext(view)
+	if err == nil {
+		err = f.store.RenameNote(nextName, fileName)
+	}
+	if err != nil {
+		_ = f.store.RemoveNote(nextName) // or else the next rewrite replaces it
 		return err
 	}
-	f.summary, f.size, f.base = summary{}, len(data), len(data)
+	f.summary, f.size, f.base = summary{}, size, size
 	f.take(frames)
 	if f.hasOld {
 		err = removeOldNotes(f.store)
@@ -139,23 +168,31 @@ func (f *File) rewrite(view *ledger.View) error {
 
 // framesOf gives some titles, and the links and credentials that a file lacks. The trail comes first, since it
 // orders the rest. The head comes last, since it promises all before it.
-func framesOf(view *ledger.View, ids iter.Seq2[media.TitleID, error], has summary) (frames []frame, _ error) {
-	state := merge.State{Trail: view.Trail.Without(has.Trail)}
-	for id, err := range ids {
-		if err != nil {
-			return nil, err
+func framesOf(view *ledger.View, ids iter.Seq2[media.TitleID, error], has summary) iter.Seq2[frame, error] {
+	return func(yield func(frame, error) bool) {
+		state := merge.State{Trail: view.Trail.Without(has.Trail)}
+		for id, idErr := range ids {
+			title, err := view.Restrictions(id)
+			if err := errors.Join(idErr, err); err != nil {
+				yield(frame{}, err)
+				return
+			}
+			if !title.IsEmpty() {
+				state.Titles = append(state.Titles, title)
+			}
+			if len(state.Titles) < frameTitles {
+				continue
+			}
+			if !yield(newFrame(state, 0), nil) {
+				return
+			}
+			state = merge.State{Titles: state.Titles[:0]}
 		}
-		title, err := view.Restrictions(id)
-		if err != nil {
-			return nil, err
-		}
-		if !title.IsEmpty() {
-			state.Titles = append(state.Titles, title)
-		}
-		if len(state.Titles) == frameTitles {
-			frames, state = append(frames, newFrame(state, 0)), merge.State{Titles: state.Titles[:0]}
-		}
+		yield(lastFrame(view, state, has))
 	}
+}
+
+func lastFrame(view *ledger.View, state merge.State, has summary) (frame, error) {
 	credentials, err := view.Credentials()
 	for name, value := range credentials {
 		if slices.Equal(value, has.Credentials[name]) {
@@ -166,17 +203,5 @@ func framesOf(view *ledger.View, ids iter.Seq2[media.TitleID, error], has summar
 	nonces, noncesErr := view.Nonces(has.nonces.End())
 	last := newFrame(state, view.CatalogVersion)
 	last.Nonces, last.Version = &nonces, view.Version
-	return append(frames, last), errors.Join(err, noncesErr)
-}
-
-func encode(frames []frame) []byte {
-	size := 0
-	for _, f := range frames {
-		size += len(f.Titles) + 64
-	}
-	data := make([]byte, 0, size)
-	for _, f := range frames {
-		data = appendFrame(data, f)
-	}
-	return data
+	return last, errors.Join(err, noncesErr)
 }

@@ -10,7 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// A note is a small file that lies beside the copies, and so shares their fate. Notes may be
+// A note is a file that lies beside the copies, and so shares their fate. Notes may be
 // written when the disk is too full for copies.
 
 // ReadNote gives nothing for a note that was never written.
@@ -20,6 +20,29 @@ func (s *Store) ReadNote(name string) ([]byte, error) {
 		return nil, fmt.Errorf("read note %s: %w", name, err)
 	}
 	return data, nil
+}
+
+// ReadNoteAt reads part of a note that may be too large to hold. It gives fewer bytes if the note ends sooner.
+func (s *Store) ReadNoteAt(name string, offset, size int) (data []byte, _ error) {
+	path := filepath.Join(s.files.root, name)
+	info, err := s.disk.Stat(path)
+	if err == nil && int64(offset) < info.Size() {
+		data, err = s.disk.readAt(path, int64(offset), min(size, int(info.Size())-offset))
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("read note %s: %w", name, err)
+	}
+	return data, nil
+}
+
+// RenameNote puts one note in the place of another, durably and in one step.
+func (s *Store) RenameNote(from, to string) error {
+	return s.monitor.watch(func() error {
+		if err := s.disk.Rename(filepath.Join(s.files.root, from), filepath.Join(s.files.root, to)); err != nil {
+			return err
+		}
+		return s.disk.syncDir(s.files.root)
+	})
 }
 
 // WriteNote replaces a note, durably and in one step.

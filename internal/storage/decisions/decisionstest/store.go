@@ -3,6 +3,7 @@ package decisionstest
 
 import (
 	"maps"
+	"math"
 	"slices"
 	"sync"
 )
@@ -15,6 +16,8 @@ type Store struct {
 	Fault error
 	// Written counts the bytes of all writes.
 	Written int
+	// Largest is the most bytes that one read or write has had.
+	Largest int
 }
 
 // Clone is the disk as it is now.
@@ -25,10 +28,27 @@ func (s *Store) Clone() *Store {
 }
 
 // ReadNote gives nothing for a note that is not there.
-func (s *Store) ReadNote(name string) ([]byte, error) {
+func (s *Store) ReadNote(name string) ([]byte, error) { return s.ReadNoteAt(name, 0, math.MaxInt32) }
+
+// ReadNoteAt gives fewer bytes if the note ends sooner.
+func (s *Store) ReadNoteAt(name string, offset, size int) ([]byte, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return slices.Clone(s.notes[name]), nil
+	note := s.notes[name]
+	data := slices.Clone(note[min(offset, len(note)):min(offset+size, len(note))])
+	s.Largest = max(s.Largest, len(data))
+	return data, nil
+}
+
+// RenameNote puts one note in the place of another.
+func (s *Store) RenameNote(from, to string) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.Fault == nil {
+		s.notes[to] = s.notes[from]
+		delete(s.notes, from)
+	}
+	return s.Fault
 }
 
 // WriteNote replaces a note.
@@ -66,4 +86,5 @@ func (s *Store) put(name string, start, data []byte) {
 	}
 	s.notes[name] = slices.Concat(start, data)
 	s.Written += len(data)
+	s.Largest = max(s.Largest, len(data))
 }
