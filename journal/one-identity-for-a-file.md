@@ -28,5 +28,5 @@ None of these was timed. They were weighed by reading the code, and by the tests
 
 ## What remains
 - A film that is both renamed and changed, if only in a tag, is a new file.
-- A title that was deleted before cluster version 7 has no hashes. It is known by its id, and by its tracks' names if the probe has the same encoder and ladder.
+- A title that was deleted before cluster version 7 has no hashes. It is known only by its id. Its tombstone has its tracks' names, which are hashes of the source, and matching those was built. It was taken out, since a name also covers the recipe, and a probe makes only the newest.
 - The status can't name an earlier double of a deleted title, which looks just like a film whose spare title was deleted.

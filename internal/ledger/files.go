@@ -20,8 +20,6 @@ type TitleFiles struct {
 	Revisions  []*media.Title // the living ones, from the newest back
 	Live       *media.Title   // the one that is not staged, or nil
 	Restricted []media.FileID // of all revisions that were ever deleted or restricted
-	// DeletedTracks is all that is left of revisions that were deleted before version 7. It is set only if Restricted is not.
-	DeletedTracks []media.TitleID
 }
 
 // FilesOf reads past the cache of titles.
@@ -37,14 +35,7 @@ func (l *Ledger) FilesOf(id media.TitleID) (TitleFiles, error) {
 	})
 	var err error
 	files.Restricted, err = restrictedFilesOf(l.db, id)
-	if err := errors.Join(livingErr, err); err != nil || len(files.Restricted) > 0 {
-		return files, err
-	}
-	stones, err := storedTombstones(l.db, id)
-	for _, stone := range stones {
-		files.DeletedTracks = append(files.DeletedTracks, stone.Tracks...)
-	}
-	return files, err
+	return files, errors.Join(livingErr, err)
 }
 
 // TitlesWithFiles lists the titles that have a file or may have had one, some perhaps twice.
@@ -63,14 +54,11 @@ func (l *Ledger) TitlesWithFiles() (ids []media.TitleID, _ error) {
 		}
 		return true, err
 	})
-	addAll := func(space byte) error {
-		return each(l.db, []byte{space}, []byte{space + 1}, func(key, _ []byte) (bool, error) {
-			ids = append(ids, media.TitleID(key[1:]))
-			return true, nil
-		})
-	}
-	err := errors.Join(livingErr, addAll(spaceTombstones), addAll(spaceFiles))
-	return ids, err
+	restrictedErr := each(l.db, []byte{spaceFiles}, []byte{spaceFiles + 1}, func(key, _ []byte) (bool, error) {
+		ids = append(ids, media.TitleID(key[1:]))
+		return true, nil
+	})
+	return ids, errors.Join(livingErr, restrictedErr)
 }
 
 func restrictedFilesOf(db reader, id media.TitleID) ([]media.FileID, error) {

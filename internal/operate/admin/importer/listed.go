@@ -33,12 +33,10 @@ func (r *Import) claimants(f *finding, state *ledger.TitleState) (all []owners.O
 		return nil, nil
 	}
 	file := media.PlaceID(f.location)
-	if f.plan == nil {
-		all, err = r.Owners.At(f.location)
-	} else {
+	if f.plan != nil {
 		file = f.plan.Source.FileID()
-		all, err = r.Owners.Of(f.plan)
 	}
+	all, err = r.Owners.Of(file)
 	if err != nil {
 		return nil, ownError{err}
 	}

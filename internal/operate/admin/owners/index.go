@@ -21,8 +21,6 @@ type Index struct {
 	version uint64                     // of the catalogue
 	titles  map[uint64][]media.TitleID // by the Place and by the Samples of each file; nil before the first use
 	shared  map[uint64]bool            // the hashes that several titles have
-	// oldDeletions has the DeletedTracks of the titles that have nothing else left.
-	oldDeletions map[media.TitleID][]media.TitleID
 
 	doubles doubles
 }
@@ -30,16 +28,9 @@ type Index struct {
 // NewIndex reads nothing yet.
 func NewIndex(l *ledger.Ledger) *Index { return &Index{ledger: l} }
 
-// At gives the titles that have or had a file at a location, in order of id.
-func (x *Index) At(location string) ([]Owner, error) { return x.find(media.PlaceID(location), nil) }
-
-// Of gives the titles that have or had a probed master's location or its content, in order of id.
-func (x *Index) Of(probed *media.Plan) ([]Owner, error) {
-	return x.find(probed.Source.FileID(), probed)
-}
-
-func (x *Index) find(file media.FileID, probed *media.Plan) (found []Owner, _ error) {
-	ids, err := x.candidates(file, probed)
+// Of gives the titles that have or had a file's place or its content, in order of id.
+func (x *Index) Of(file media.FileID) (found []Owner, _ error) {
+	ids, err := x.candidates(file)
 	if err != nil {
 		return nil, err
 	}
@@ -50,45 +41,26 @@ func (x *Index) find(file media.FileID, probed *media.Plan) (found []Owner, _ er
 			return nil, err
 		}
 		owner := Owner{files}
-		if owner.Had(file.Matches) || namedATrack(probed, id, files.DeletedTracks) {
+		if owner.Had(file.Matches) {
 			found = append(found, owner)
 		}
 	}
 	return found, nil
 }
 
-func (x *Index) candidates(file media.FileID, probed *media.Plan) ([]media.TitleID, error) {
+func (x *Index) candidates(file media.FileID) ([]media.TitleID, error) {
 	x.mu.Lock()
 	defer x.mu.Unlock()
 	if err := x.catchUp(); err != nil {
 		return nil, err
 	}
-	ids := slices.Concat(x.titles[file.Place], x.titles[file.Samples])
-	if probed == nil {
-		return ids, nil
-	}
-	for id, names := range x.oldDeletions {
-		if namedATrack(probed, id, names) {
-			ids = append(ids, id)
-		}
-	}
-	return ids, nil
-}
-
-// namedATrack recognises the master of a title that an earlier release deleted, since a track's name is a hash of its
-// source. That works only if the probe has the encoder and the ladder that the title had.
-func namedATrack(probed *media.Plan, id media.TitleID, names []media.TitleID) bool {
-	if probed == nil {
-		return false
-	}
-	as := media.Title{ID: id, Plan: *probed}
-	return slices.Contains(names, as.NewName(&probed.Tracks()[0], ""))
+	return slices.Concat(x.titles[file.Place], x.titles[file.Samples]), nil
 }
 
 func (x *Index) catchUp() (err error) {
 	ids, version, known := x.ledger.ChangedSince(x.version)
 	if x.titles == nil || !known {
-		x.titles, x.shared, x.oldDeletions = map[uint64][]media.TitleID{}, map[uint64]bool{}, map[media.TitleID][]media.TitleID{}
+		x.titles, x.shared = map[uint64][]media.TitleID{}, map[uint64]bool{}
 		ids, err = x.ledger.TitlesWithFiles()
 	}
 	for i := range ids {
@@ -108,10 +80,6 @@ func (x *Index) catchUp() (err error) {
 
 func (x *Index) add(id media.TitleID) error {
 	files, err := x.ledger.FilesOf(id)
-	delete(x.oldDeletions, id)
-	if len(files.Revisions) == 0 && len(files.DeletedTracks) > 0 {
-		x.oldDeletions[id] = files.DeletedTracks
-	}
 	for _, file := range (Owner{files}).files() {
 		for _, hash := range []uint64{file.Place, file.Samples} {
 			if hash == 0 || slices.Contains(x.titles[hash], id) {
