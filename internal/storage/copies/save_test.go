@@ -95,6 +95,31 @@ func TestAViewersCopiesShareNoHostWhileAnotherIsLiveButTakesNone(t *testing.T) {
 	})
 }
 
+func TestViewersWaitOnlyOnceForAHostThatKeepsStalling(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := copiestest.InMemory(t, "a", "a", "b")
+		saveDuringStall := func(index int, stall time.Duration) (holders []member.ID, took time.Duration) {
+			time.AfterFunc(stall, c.Node(3).Disk.Stall())
+			defer time.Sleep(stall)
+			began := time.Now()
+			holders = save(t, c, index, media.Playback, member.None)
+			return holders, time.Since(began)
+		}
+		c.Degrade(3)
+		holders, _ := saveDuringStall(0, time.Second)
+		require.Contains(t, holders, member.ID(3), "a host that is only slow is waited for")
+
+		saveDuringStall(1, 3*time.Second)
+		require.Contains(t, save(t, c, 2, media.Playback, member.None), member.ID(3), "between two stalls")
+		_, took := saveDuringStall(3, 3*time.Second)
+		require.Less(t, took, 300*time.Millisecond)
+
+		c.Assess()
+		holders, _ = saveDuringStall(4, time.Second)
+		require.Contains(t, holders, member.ID(3), "once it is well again")
+	})
+}
+
 func TestADrainingNodeIsAViewersLastResort(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := copiestest.InMemory(t, "a", "b")

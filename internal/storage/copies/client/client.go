@@ -52,6 +52,7 @@ type Client struct {
 	puts      *transfer.Hedger
 	ring      atomic.Pointer[ring]
 	sentAhead sync.Map // media.Key to member.ID
+	givenUp   sync.Map // the member.IDs for which a save waited in vain, until they are well again
 }
 
 // New returns a Client. What it sends in the background ends with ctx.

@@ -129,10 +129,21 @@ func (p *placement) awaitsOtherThan(host string) bool {
 			return false
 		case p.fitness(a.node.ID) == unfit:
 			return waited < unfitPatience
+		case p.priority.Background():
+			return true
+		case p.keepsStalling(a.node.ID):
+			return waited < unfitPatience
 		default:
-			return p.priority.Background() || waited < giveUpOnHost
+			return waited < giveUpOnHost
 		}
 	})
+}
+
+// keepsStalling reports whether a node that the cluster finds slow has already had a save's whole patience in vain.
+// If every save waited as long for it, all viewers would stall. Repair moves a copy to its host later.
+func (p *placement) keepsStalling(id member.ID) bool {
+	_, givenUp := p.givenUp.Load(id)
+	return givenUp && p.cfg.Room().Degraded.Has(id)
 }
 
 // The cost of a node is its fitness, or one of these if that is unfit, plus sameHost.
@@ -211,6 +222,9 @@ func (p *placement) record(ctx context.Context, result attempt) {
 	switch {
 	case result.err == nil:
 		p.held = append(p.held, result)
+		if !p.keepsStalling(result.node.ID) {
+			p.givenUp.Delete(result.node.ID)
+		}
 		if !p.priority.Background() && result.node.ID != p.cfg.Self {
 			p.puts.Observe(time.Since(result.began))
 		}
@@ -228,6 +242,9 @@ func (p *placement) finish(pair [Wanted]attempt) (receipts []saved.Receipt) {
 	for _, a := range p.pending {
 		if a.began.Before(pair[0].began) || a.began.Before(pair[1].began) {
 			p.shunned.Add(a.node.ID)
+		}
+		if time.Since(a.began) >= giveUpOnHost {
+			p.givenUp.Store(a.node.ID, struct{}{})
 		}
 	}
 	for _, a := range pair {

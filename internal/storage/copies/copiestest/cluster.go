@@ -133,6 +133,15 @@ func (c *Cluster) Assess() {
 	c.outlook = room.Assess(nodes)
 }
 
+// Degrade lets everyone know that a node keeps answering late, until the next Assess.
+func (c *Cluster) Degrade(id member.ID) {
+	var degraded member.Set
+	degraded.Add(id)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.outlook.Degraded = degraded
+}
+
 // Restart boots a node anew on the given disk.
 func (c *Cluster) Restart(id member.ID, device *disktest.Disk) {
 	c.t.Helper()
