@@ -12,6 +12,7 @@ import (
 
 	"github.com/wick-cluster/wick/internal/dispatch/audience"
 	"github.com/wick-cluster/wick/internal/dispatch/wire"
+	"github.com/wick-cluster/wick/internal/known"
 	"github.com/wick-cluster/wick/internal/media"
 )
 
@@ -221,4 +222,19 @@ func TestViewersWhoResumeOneTitleAtPlacesOfTheirOwnAreNoCrowd(t *testing.T) {
 		}
 		assert.Equal(t, want, late, "viewers whom a full cluster let in, %d segments apart", apart)
 	}
+}
+
+func TestViewersWhoAllComeBeforeAnyHasResumedAreNoCrowd(t *testing.T) {
+	const slots = 12
+	c, admitted := withSlots(slots), 0
+	for range 300 {
+		c.Arrive(began, &Arrival{Arrival: wire.Arrival{Title: "t", Number: 1, Unsaved: unsaved(0, 0, 0, 0), Cold: true}, At: began, Prices: listed})
+	}
+	for _, d := range c.Decide(began.Add(gatherFor)) {
+		if d.Verdict.Rungs > 0 {
+			admitted++
+		}
+	}
+	fit := int(slots * media.SegmentLength / listed[0])
+	known.Bug(t, func(t require.TestingT) { assert.LessOrEqual(t, admitted, fit) })
 }

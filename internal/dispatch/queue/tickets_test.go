@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wick-cluster/wick/internal/dispatch/wire"
+	"github.com/wick-cluster/wick/internal/known"
 	"github.com/wick-cluster/wick/internal/media"
 )
 
@@ -108,8 +109,18 @@ func TestAViewerWithQualityToLoseGoesFirstUnlessSlotsAreTight(t *testing.T) {
 }
 
 func TestAReloadInASavedStretchKeepsItsLadder(t *testing.T) {
+	require.Equal(t, media.Tiers, rungsAfterReload(t, true))
+}
+
+func TestAReloadAtAnotherNodeKeepsItsLadder(t *testing.T) {
+	rungs := rungsAfterReload(t, false)
+	known.Bug(t, func(t require.TestingT) { require.Equal(t, media.Tiers, rungs) })
+}
+
+// rungsAfterReload is what a full cluster gives a viewer who had the whole ladder, and is playing saved segments.
+func rungsAfterReload(t *testing.T, atItsOwnNode bool) int {
 	r := newRig(t, 1, 1)
-	arrival := wire.Arrival{Title: "a", Number: 1, Unsaved: wire.Unsaved{1, 1, 1, 1}, Viewer: 7, Had: media.Tiers, Playing: true}
+	arrival := wire.Arrival{Title: "a", Number: 1, Unsaved: wire.Unsaved{1, 1, 1, 1}, Viewer: 7, Had: media.Tiers, Playing: atItsOwnNode}
 	for index := range uint32(20) {
 		r.ask(1, wire.Ask{Key: key("other", 10*index), Need: wire.Segment, Start: wire.Continues, Ahead: 1})
 	}
@@ -117,5 +128,5 @@ func TestAReloadInASavedStretchKeepsItsLadder(t *testing.T) {
 	r.demand(1, &wire.Demand{Arrivals: []wire.Arrival{arrival}})
 	r.pass(time.Second)
 	require.Len(t, r.verdicts, 1)
-	require.Equal(t, media.Tiers, r.verdicts[0].Rungs)
+	return r.verdicts[0].Rungs
 }

@@ -33,8 +33,9 @@ const (
 type admissions struct {
 	spent          time.Duration // of the last view's credit
 	arrivals       uint64
-	pendingViewers []*pendingViewer                     // oldest first
-	admitted       fading.Map[media.TitleID, time.Time] // until a request begins the title, which a new coordinator could not tell
+	pendingViewers []*pendingViewer                         // oldest first
+	admitted       fading.Map[media.TitleID, time.Time]     // until a request begins the title, which a new coordinator could not tell
+	waitedForRoom  fading.Map[wire.ViewerID, time.Duration] // until the viewer's first request for video
 	risked         []media.TitleID
 	riskedAt       time.Time
 	// lost is the share of saved segments that lately had to be made again. To a new viewer, those are unsaved.
@@ -74,7 +75,10 @@ func (t *Table) admit(now, came time.Time, title *media.Title, a wire.Arrival, w
 		return
 	}
 	original := a
-	again := func(now time.Time) { t.admit(now, came, title, original, wake) }
+	again := func(now time.Time) {
+		t.waitedForRoom.Put(now, original.Viewer, now.Sub(came))
+		t.admit(now, came, title, original, wake)
+	}
 	saved := a.Unsaved == wire.Unsaved{}
 	for r, unsaved := range a.Unsaved {
 		if !v.Room.Closed { // a lost segment takes no more room than it did

@@ -220,3 +220,27 @@ func TestADeclaredStartIsJudgedByItsOwnTicket(t *testing.T) {
 		require.Equal(t, want, got, "the segment before went to viewer %d", served)
 	}
 }
+
+// startAfterWaitingForRoom has a viewer wait 2 s for admission, and gives the time from its coming until it is refused a segment
+// whose encode is slow. It asks for that at the same node, or at another.
+func startAfterWaitingForRoom(t *testing.T, sameNode bool) (refusedAfter time.Duration) {
+	p, r := newAdmissionRig(wire.View{Credit: time.Minute, Room: room.Outlook{Closed: true}}), request()
+	r.Viewer, r.Admitted = 7, p.now
+	if sameNode {
+		p.Admit(p.now, title, wire.Arrival{Title: title.ID, Viewer: r.Viewer, Unsaved: wire.Unsaved{1, 1, 1, 1}, Cold: true, Waits: true},
+			func(v wire.Verdict) { require.Equal(t, whole, v) })
+	}
+	p.pass(2*time.Second - demand.TickEvery)
+	p.view.Room.Closed = false
+	p.pass(demand.TickEvery)
+
+	r.Arrived = p.now
+	p.Await(p.now, r, demand.Surroundings{}, func(demand.Outcome, error) { refusedAfter = p.now.Sub(r.Admitted) })
+	p.pass(10 * time.Second)
+	require.GreaterOrEqual(t, refusedAfter, demand.RefuseAfter)
+	return refusedAfter
+}
+
+func TestAWaitForRoomCountsTowardsAStartsTime(t *testing.T) {
+	require.Less(t, startAfterWaitingForRoom(t, true), 3*time.Second)
+}

@@ -1,13 +1,16 @@
 package demand_test
 
 import (
+	"context"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/wick-cluster/wick/internal/dispatch/wire"
 	"github.com/wick-cluster/wick/internal/known"
+	"github.com/wick-cluster/wick/internal/media"
 	"github.com/wick-cluster/wick/internal/serve/demand"
 )
 
@@ -36,5 +39,61 @@ func TestAStartWhoseOwnEncodeIsSlowIsRefusedInTime(t *testing.T) {
 func TestASeekToJustAfterASavedSegmentIsRefusedInTime(t *testing.T) {
 	known.Bug(t, func(t require.TestingT) {
 		require.True(t, answeredInTime(demand.Hint{}, demand.Surroundings{Follows: true}, standsStill))
+	})
+}
+
+func TestAWaitForRoomCountsAtAnotherNodeToo(t *testing.T) {
+	took := startAfterWaitingForRoom(t, false)
+	known.Bug(t, func(t require.TestingT) { require.Less(t, took, 3*time.Second) })
+}
+
+func TestAStartOfAPlayerThatSkipsIsAnsweredInTime(t *testing.T) {
+	answered := answeredInTime(demand.Hint{Skips: true}, demand.Surroundings{}, goesOn)
+	known.Bug(t, func(t require.TestingT) { require.True(t, answered) })
+}
+
+func TestANodeThatPausesTwiceBeforeItReadsItsLinkRefusesNobodyWhoIsWatching(t *testing.T) {
+	p, answer := pauseWithRequest(watching().Hint, 2*time.Second)
+	p.now = p.now.Add(2 * time.Second)
+	p.Tick(p.now)
+	p.pass(time.Second) // the coordinator's answers were there all along
+	known.Bug(t, func(t require.TestingT) { require.NoError(t, *answer) })
+}
+
+func TestAViewerPlaysOnThroughFullDisksAtANodeThatCanNotEncode(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, _ := newEncodingRig(t, full)
+		r.MakeLocally = func(context.Context, *media.Plan, media.Key, media.Priority) <-chan []byte { return nil }
+		ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+		defer cancel()
+		_, err := r.Await(ctx, watching())
+		known.Bug(t, func(t require.TestingT) { require.NoError(t, err) })
+	})
+}
+
+func TestAResumeThatAnotherNodeRefusedGetsNothingUnsaved(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		first, _ := newEncodingRig(t, full)
+		second, _ := newEncodingRig(t, full)
+		resume := request()
+		resume.Viewer, resume.Admitted = 7, time.Now()
+		_, err := first.Await(t.Context(), resume)
+		require.ErrorIs(t, err, demand.ErrNoWorker)
+
+		resume.Arrived = time.Now()
+		outcome, _ := second.Await(t.Context(), resume)
+		known.Bug(t, func(t require.TestingT) { require.False(t, outcome.Unsaved) })
+	})
+}
+
+// Node 3 may have returned as node 1 was cut off, and elected a coordinator with node 2.
+// All that node 1 sees is the same as in TestAViewerAtTheSlowNodeOfABareMajorityIsNotRefused.
+func TestANodeThatIsCutOffFromABareMajorityServesNothingUnsaved(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, _ := newEncodingRig(t, withUp(1, 2))
+		r.peers.Partition(1)
+		time.Sleep(2 * time.Second)
+		outcome, _ := r.Await(t.Context(), watching())
+		known.Bug(t, func(t require.TestingT) { require.False(t, outcome.Unsaved) })
 	})
 }

@@ -19,6 +19,9 @@ import (
 func (t *Table) Seen(now time.Time, r Request, s Surroundings) (starts bool) {
 	request := t.follow(now, r, s)
 	t.serve(now, r.Viewer, r.Key)
+	if r.Key.Rendition.Kind() == media.Video {
+		t.waitedForRoom.Delete(r.Viewer)
+	}
 	t.lost -= t.lost / lostMemory
 	// Behind a balancer most hits look like starts. But admission waits only for a ticket's first request.
 	mayBeFirst := request.Ask.MayStart() && !r.underWay(now)
@@ -141,9 +144,15 @@ func (t *Table) guess(now time.Time, key media.Key) (wire.Start, time.Duration) 
 }
 
 // timeLostInAdmission is how much sooner a new viewer's first request must be answered. Its start is timed from its
-// multivariant playlist, so the wait for admission counts. A very long wait does not, because it would leave no
-// time at all, and that viewer is better served late.
-func timeLostInAdmission(r Request) time.Duration {
+// multivariant playlist, so the wait for admission counts. A ticket's age shows that wait only if it is short, since a
+// long one may be the player's own delay. The coordinator lets nobody out of its line who lacks the time to start. It
+// knows nothing of a wait for room on the disks, so this node remembers that.
+func (t *Table) timeLostInAdmission(now time.Time, r Request) time.Duration {
+	waited, known := t.waitedForRoom.Get(now, r.Viewer)
+	if known && r.Arrived.Sub(r.Admitted) < RefuseAfter && r.Key.Rendition.Kind() == media.Video {
+		t.waitedForRoom.Delete(r.Viewer)
+		return max(0, waited-TickEvery)
+	}
 	lost := r.Arrived.Sub(r.Admitted) - encodeGrace
 	if lost < 0 || lost > wire.SlightHoldUp {
 		return 0
@@ -185,7 +194,7 @@ func (t *Table) join(now time.Time, request wire.Request, r Request, follows boo
 		probes:        r.Hint.Probe,
 		viewer:        request.Viewer,
 		wait:          w,
-		arrived:       r.Arrived.Add(-timeLostInAdmission(r)),
+		arrived:       r.Arrived.Add(-t.timeLostInAdmission(now, r)),
 		joined:        now,
 		wake:          wake,
 		came:          r.Arrived,
