@@ -27,6 +27,8 @@ A coordinator that is cut off after [a storm of elections](elections.md#a-storm-
 
 So the answer to a heartbeat now has two times: when a majority last answered, and when it could last commit. Unsaved bytes need the first to be under 1 s old, or the majority to have been bare before it fell silent. A node of an older release ignores the new time, and under its coordinator the stricter rule holds.
 
+One gap is left, which an independent test showed on real nodes. If the missing nodes return just as a bare majority's coordinator is cut off, they elect another, and the old one serves unsaved bytes for up to 6.5 s. It sees exactly what it would if its one follower had stalled. To close the gap would make every such stall the viewers' too (`TestANodeThatIsCutOffFromABareMajorityServesNothingUnsaved`).
+
 ## Who is watching
 Once a segment is served unsaved, the ledger no longer shows that a request for the next one may be a watcher's. On full disks a ticket that is 2 s old now suffices. For viewers without one, the coordinator remembers which segments were played on to. A newcomer is still refused.
 

@@ -8,7 +8,23 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/wick-cluster/wick/internal/known"
 )
+
+func newRestartedWorld(t *testing.T, leaseAfter time.Duration) *world {
+	restarted := time.Now()
+	return newWorld(t, func(cfg *Config) {
+		cfg.Restarted = restarted
+		cfg.AwaitReadLease = func(_ context.Context, until time.Time) error {
+			time.Sleep(min(time.Until(until), leaseAfter-time.Since(restarted)))
+			if time.Since(restarted) < leaseAfter {
+				return ErrCatchingUp
+			}
+			return nil
+		}
+	})
+}
 
 func TestOnlyAStartIsRefusedWhileARestartedNodeGetsItsLease(t *testing.T) {
 	const playingOn = "/titles/film/720p/7.m4s"
@@ -28,19 +44,18 @@ func TestOnlyAStartIsRefusedWhileARestartedNodeGetsItsLease(t *testing.T) {
 		"a node that stays cut off": {playingOn, "bl=20000", time.Hour, http.StatusServiceUnavailable, restartWithin},
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			restarted := time.Now()
-			w := newWorld(t, func(cfg *Config) {
-				cfg.Restarted = restarted
-				cfg.AwaitReadLease = func(_ context.Context, until time.Time) error {
-					time.Sleep(min(time.Until(until), c.leaseAfter-time.Since(restarted)))
-					if time.Since(restarted) < c.leaseAfter {
-						return ErrCatchingUp
-					}
-					return nil
-				}
-			})
+			restarted, w := time.Now(), newRestartedWorld(t, c.leaseAfter)
 			require.Equal(t, c.status, w.get(c.path, waitedHeader, "5000", "CMCD-Request", c.cmcd).Code, name)
 			require.LessOrEqual(t, time.Since(restarted), c.within, name)
 		})
 	}
+}
+
+func TestAWarmStartAtARestartedNodeIsAnsweredInTime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		began, w := time.Now(), newRestartedWorld(t, 2*time.Second)
+		w.save(segment(0), 1)
+		w.get("/titles/film/720p/0.m4s")
+		known.Bug(t, func(t require.TestingT) { require.LessOrEqual(t, time.Since(began), promised[true]) })
+	})
 }
