@@ -56,7 +56,10 @@ func (n *node) routes() http.Handler {
 		DisableCompression:  true, // a compressor outweighs the few kilobytes that it would save
 		MaxRequestsInFlight: maxScrapes,
 	}))
-	mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, _ *http.Request) { n.serveReady(w, media) })
+	mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, r *http.Request) {
+		media.TellOfLease(w, r)
+		n.serveReady(w, media)
+	})
 	mux.HandleFunc("GET /livez", func(http.ResponseWriter, *http.Request) {}) // for a supervisor, so it needs no majority
 	page.Mount(mux)
 	mux.HandleFunc("/", page.NotFound)

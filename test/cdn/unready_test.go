@@ -111,3 +111,26 @@ func TestAFailedCheckHangsUpOnTheFrontsRequests(t *testing.T) {
 		return <-ended != nil
 	})
 }
+
+func TestWithoutAMajorityTheFrontPrefersANodeThatHasALease(t *testing.T) {
+	c := rig.Up(t, rig.Options{Nodes: 4, Flags: []string{"--public"}})
+	c.Wick("lease", "10m")
+	survivor, restarted := c.Nodes[0], c.Nodes[1]
+	init := c.Folder("t00001") + "360p/init.mp4"
+	rig.Kill(c.Nodes[1:]...)
+	restarted.Start()
+	for _, n := range []*rig.Node{survivor, restarted} {
+		rig.Await(t, n.ID+" is not ready", func() bool { return n.Get("/readyz").Status == http.StatusServiceUnavailable })
+	}
+
+	front := c.Front(restarted, survivor)
+	rig.Await(t, "the front is not ready", func() bool { return front.Get("/readyz").Status == http.StatusServiceUnavailable })
+	inARow := 0
+	rig.Await(t, "thirty requests in a row are served", func() bool {
+		inARow++
+		if rig.Get(t.Context(), front.Balancer+init).Status != ok {
+			inARow = 0
+		}
+		return inARow == 30
+	})
+}

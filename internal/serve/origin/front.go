@@ -24,6 +24,8 @@ const (
 	waitedHeader = "X-Wick-Waited"
 	// mostWaited leaves this node some time to answer, however long that was.
 	mostWaited = demand.RefuseAfter - wire.SlightHoldUp
+	// leasedHeader is in the answer to a health check, if the node holds a read lease.
+	leasedHeader = "X-Wick-Leased"
 	// onlySavedHeader marks a request that came through the front's cache, where none may wait.
 	onlySavedHeader = "X-Wick-Only-Saved"
 	// cacheTrustsFor is how long that cache may serve a title after a node has allowed it: under 2 s by the
@@ -49,6 +51,13 @@ func arrival(r *http.Request) time.Time {
 	}
 	elsewhere, _ := readMillis(waited[0])
 	return time.Now().Add(-min(elsewhere, mostWaited))
+}
+
+// TellOfLease lets the front's health check see whether the node still serves saved segments, even if it is unready.
+func (o *Origin) TellOfLease(w http.ResponseWriter, r *http.Request) {
+	if o.cfg.AwaitReadLease(r.Context(), time.Now()) == nil {
+		w.Header().Set(leasedHeader, "yes")
+	}
 }
 
 // lendToCache has takedowns wait until the cache has forgotten this request's answer. If the node's lease does not
