@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
+	"github.com/wick-cluster/wick/internal/known"
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/ledger/legacy"
 	"github.com/wick-cluster/wick/internal/media"
@@ -426,5 +427,15 @@ func TestATakedownWaitsUntilNoCacheGoesByAnEarlierAnswer(t *testing.T) {
 		c.cut(4)
 		time.Sleep(c.nodes[4].Left() - loan/2)
 		assert.False(t, c.nodes[4].Lend(loan), "a takedown waits only for its lease")
+	})
+}
+
+func TestATakedownWaitsForTheLoanOfANodeThatHasStopped(t *testing.T) {
+	simulate(t, member.Newest, func(t *testing.T, c *cluster) {
+		const loan = 2 * time.Second
+		require.True(t, c.nodes[4].Lend(loan))
+		c.nodes[4].stop()
+		took := c.takeDown(withdrawal)
+		known.Bug(t, func(t require.TestingT) { require.GreaterOrEqual(t, took, loan) })
 	})
 }
