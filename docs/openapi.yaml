@@ -1313,6 +1313,7 @@ components:
         pass_ac3: {type: boolean, description: Pass AC-3 and E-AC-3 audio through.}
         titles: {type: integer}
         outdated: {type: integer, description: Counts those of its titles that still have an earlier definition.}
+        held: {type: array, items: {type: string}, description: 'Names the titles whose live revision has an earlier definition, and keeps it while another is staged.'}
     NamedTokens:
       type: object
       description: Lists the tokens that have a name and a role.

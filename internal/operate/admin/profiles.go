@@ -44,14 +44,30 @@ func (h *profileHandler) describeProfiles(defined ...profile.Profile) ([]api.Nam
 			described[i].StereoBitrate = fmt.Sprintf("%dk", p.StereoBitrate/1000)
 		}
 	}
-	return described, importer.EachProfiled(h.Ledger, func(_ *media.Title, had profile.Profile) {
+	type use struct {
+		title   media.TitleID
+		profile string
+	}
+	counted, countedOutdated := map[use]bool{}, map[use]bool{} // a staged title comes twice
+	return described, importer.EachProfiled(h.Ledger, func(revision *media.Title, had profile.Profile) {
 		i := slices.IndexFunc(defined, func(p profile.Profile) bool { return p.Name == had.Name })
 		if i < 0 {
 			return
 		}
-		described[i].Titles++
-		if had != defined[i] {
-			described[i].Outdated++
+		p, u := &described[i], use{revision.ID.Base(), had.Name}
+		if !counted[u] {
+			counted[u] = true
+			p.Titles++
+		}
+		if had == defined[i] {
+			return
+		}
+		if !countedOutdated[u] {
+			countedOutdated[u] = true
+			p.Outdated++
+		}
+		if revision.Replaced {
+			p.Held = append(p.Held, string(u.title))
 		}
 	})
 }

@@ -132,3 +132,20 @@ func TestCuesComeByCatalogueOrByJSON(t *testing.T) {
 	assert.Equal(t, 2, title.Revision)
 	assert.Empty(t, title.Cues)
 }
+
+func TestAProfileNamesTheLiveRevisionsThatItCannotReach(t *testing.T) {
+	for _, staged := range []string{"standard", "mine"} {
+		f := newFollower(t)
+		f.setProfile(t, "240,720")
+		f.mustImport(t, profiledFilm)
+		f.change(func() { f.fingerprint = "corrected" })
+		f.importWith(t, api.Catalog{Stage: true}, "id,source,profile\nfilm,second.mp4,"+staged+"\n")
+
+		p := f.setProfile(t, "240")
+		assert.Equal(t, []any{1, 1, theFilm}, []any{p.Titles, p.Outdated, p.Held}, staged)
+		f.importWith(t, api.Catalog{Profile: "mine"}, "")
+		assert.Equal(t, 1, f.setProfile(t, "240").Outdated, staged)
+		require.NoError(t, f.client.Promote(t.Context(), theFilm))
+		assert.Zero(t, f.setProfile(t, "240").Outdated, staged)
+	}
+}

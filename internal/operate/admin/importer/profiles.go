@@ -33,11 +33,11 @@ func FindProfile(l *ledger.Ledger, name string) (p profile.Profile, defined bool
 	return p, defined
 }
 
-// EachProfiled visits the current revision of every title that has a profile.
+// EachProfiled visits each title's live revision and its newest, if they have a profile.
 func EachProfiled(l *ledger.Ledger, visit func(*media.Title, profile.Profile)) error {
 	return l.EachTitle(func(title *media.Title) bool {
 		p := recipe.OptionsOf(&title.Plan).Profile
-		if p.Name != "" && !title.Replaced {
+		if p.Name != "" && !title.IsRetired() {
 			visit(title, p)
 		}
 		return true
@@ -49,7 +49,7 @@ func EachProfiled(l *ledger.Ledger, visit func(*media.Title, profile.Profile)) e
 func (r *Import) ListOutdated(present profile.Profile) error {
 	r.Replace, r.SkipBad, r.onlyProfile = true, true, true
 	return EachProfiled(r.Ledger, func(title *media.Title, p profile.Profile) {
-		if p.Name == present.Name && p != present {
+		if p.Name == present.Name && p != present && !title.Replaced { // an import builds only on the newest revision
 			r.Rows = append(r.Rows, catalog.Row{ID: title.ID.Base(), Source: title.Plan.Source.Location, Popularity: title.Popularity})
 		}
 	})
