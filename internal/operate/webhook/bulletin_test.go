@@ -9,11 +9,13 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wick-cluster/wick/internal/known"
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/media"
 )
 
-func TestAFurtherHookTakesLittleMemoryForEachTitle(t *testing.T) {
+// bytesOfAFurtherHook is the live heap that each hook after the first takes for a title.
+func bytesOfAFurtherHook(t *testing.T) (bytes int) {
 	const count = 10_000
 	simulate(t, func(t *testing.T, w *world) {
 		heapOnceHeard := func(events int) int {
@@ -38,6 +40,18 @@ func TestAFurtherHookTakesLittleMemoryForEachTitle(t *testing.T) {
 			w.apply(ledger.Command{Settings: []ledger.Setting{hook.Setting()}})
 		}
 		const further = (MaxHooks - 1) * count
-		require.Less(t, (heapOnceHeard(further)-withOne)/further, 200, "bytes")
+		bytes = (heapOnceHeard(further) - withOne) / further
 	})
+	return bytes
+}
+
+func TestAFurtherHookTakesLittleMemoryForEachTitle(t *testing.T) {
+	require.Less(t, bytesOfAFurtherHook(t), 200)
+}
+
+// A node of 4 GiB leaves half to its encoders, and its heap doubles between collections. Of the 1 GiB that may be
+// live, a coordinator needs half for a million titles without any hook.
+func TestTheHooksOfTheLargestCatalogueFitTheSmallestNode(t *testing.T) {
+	live := bytesOfAFurtherHook(t) * MaxHooks * 1_000_000
+	known.Bug(t, func(t require.TestingT) { require.Less(t, live, 512<<20) })
 }
