@@ -19,6 +19,7 @@ type clusterView struct {
 	up, away, draining member.Set
 	tight, roomy       member.Set // nodes with no room for repair, and with room for what others shed
 	sick               member.Set // nodes whose disks take no writes, so that their ledgers may stand still
+	noArchive          member.Set // nodes that lack the archive which others have
 	short              bool       // this node is running out of room
 	restoring          bool       // so that the end of a restore brings a survey
 }
@@ -29,7 +30,8 @@ func (p *clusterView) equal(q *clusterView) bool {
 	}
 	return bytes.Equal(p.up, q.up) && bytes.Equal(p.away, q.away) && bytes.Equal(p.draining, q.draining) &&
 		len(p.members) == len(q.members) && p.restoring == q.restoring && p.short == q.short &&
-		bytes.Equal(p.sick, q.sick) && bytes.Equal(p.tight, q.tight) && bytes.Equal(p.roomy, q.roomy)
+		bytes.Equal(p.sick, q.sick) && bytes.Equal(p.tight, q.tight) && bytes.Equal(p.roomy, q.roomy) &&
+		bytes.Equal(p.noArchive, q.noArchive)
 }
 
 func (p *clusterView) gone(id member.ID) bool { return !p.up.Has(id) && !p.away.Has(id) }
@@ -42,17 +44,28 @@ func (p *clusterView) host(id member.ID) string {
 	return p.members[i].Host
 }
 
-// keeper is the one node that looks after the segments which have no live holder. It goes by
-// its own ledger, so it is a sick node only if all are.
+// keeper is the one node that looks after the archive, and the segments which have no live holder.
+// It is the newest of the nodes that are most fit for that.
 func (p *clusterView) keeper() (keeper member.ID) {
+	best := 0
 	for _, m := range slices.Backward(p.members) {
-		if p.up.Has(m.ID) && !p.sick.Has(m.ID) {
-			return m.ID
-		} else if p.up.Has(m.ID) && keeper == member.None {
-			keeper = m.ID
+		if fitness := p.fitnessAsKeeper(m.ID); fitness > best {
+			keeper, best = m.ID, fitness
 		}
 	}
 	return keeper
+}
+
+func (p *clusterView) fitnessAsKeeper(id member.ID) int {
+	switch {
+	case !p.up.Has(id):
+		return 0
+	case p.sick.Has(id): // the keeper goes by its own ledger
+		return 1
+	case p.noArchive.Has(id): // it could neither mend objects, nor find the folders of lost ledgers
+		return 2
+	}
+	return 3
 }
 
 // hasRoom reports whether a node besides the holders could take a copy, off this node's host if

@@ -52,6 +52,9 @@ func (s *Service) look(downSince map[member.ID]time.Time) *clusterView {
 	}
 	outlook := s.cfg.Copies.Room()
 	view.sick = outlook.NoCopies
+	if s.cfg.Ledger.Has(member.Version7) { // older nodes would choose another keeper
+		view.noArchive = outlook.NoArchive
+	}
 	view.tight, view.short = outlook.NoRepair, outlook.Short.Has(s.cfg.Self)
 	if view.short {
 		view.roomy = outlook.Roomy

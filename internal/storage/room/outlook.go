@@ -50,6 +50,8 @@ type Outlook struct {
 	Sharers map[member.ID]int `cbor:"10,keyasint,omitempty"`
 	// ArchiveFault says why some node can't use the archive, or is empty.
 	ArchiveFault string `cbor:"11,keyasint,omitempty"`
+	// NoArchive has the nodes that were started without an archive, if others have one.
+	NoArchive member.Set `cbor:"30,keyasint,omitempty"`
 }
 
 // volume is a file system, as one Disk, and the nodes on it.
@@ -107,9 +109,23 @@ func Assess(nodes []Node) Outlook {
 			}
 		}
 	}
+	o.noteMissingArchives(nodes)
 	o.level(volumes)
 	o.forecast(volumes)
 	return o
+}
+
+func (o *Outlook) noteMissingArchives(nodes []Node) {
+	if !slices.ContainsFunc(nodes, func(n Node) bool { return n.Evicts }) {
+		return
+	}
+	for _, n := range nodes {
+		described := n.Disk != Disk{}
+		if described && !n.Evicts {
+			o.NoArchive.Add(n.ID)
+			o.ArchiveFault = cmp.Or(o.ArchiveFault, n.ID.String()+": it was started without --archive, so it evicts nothing")
+		}
+	}
 }
 
 // group leaves out the disks of unknown size.

@@ -162,3 +162,12 @@ func TestTheLastRoomIsForThoseWhoAreWatching(t *testing.T) {
 	require.Empty(t, Assess(nodes).Refusal)
 	require.False(t, Assess(nodes[2:]).Closed, "a node that is alone does not lack room")
 }
+
+func TestANodeWithoutTheOthersArchiveIsNamed(t *testing.T) {
+	nodes := machines(500, 500, 500)
+	require.Empty(t, Assess(nodes).ArchiveFault)
+	nodes[0].Evicts, nodes[1].Evicts = true, true
+	require.Contains(t, Assess(nodes).ArchiveFault, "n3: it was started without --archive")
+	nodes[1].ArchiveFault = "access denied"
+	require.Equal(t, "n2: access denied", Assess(nodes).ArchiveFault)
+}

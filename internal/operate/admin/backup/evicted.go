@@ -30,6 +30,10 @@ func (r *Restore) Evicted(ctx context.Context, archive Archive) (found int, _ er
 	}
 	var folders []string
 	own, err := archive.Folders(ctx)
+	// A segment that the backup records on disks may have been evicted since. Repair looks for it in listed folders only.
+	for _, folder := range own {
+		err = errors.Join(err, r.borrow(ledger.Archive{Folder: folder}))
+	}
 	for _, a := range append(r.backup.Archives(), r.into.Ledger.Archives()...) {
 		if a.Cleared != ledger.Borrowed {
 			folders = append(folders, a.Folder)
@@ -49,8 +53,7 @@ func (r *Restore) search(ctx context.Context, archive Archive, folder ledger.Arc
 			if title == nil || !fits(title, o) {
 				return err == nil
 			}
-			err = r.borrow(folder) // a folder that gave nothing leaves no trace
-			return err == nil && visit(o.Adoption)
+			return visit(o.Adoption)
 		})
 		return errors.Join(err, listErr)
 	})

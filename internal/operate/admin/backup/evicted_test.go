@@ -59,7 +59,7 @@ func TestACloneRecordsOnlyTheObjectsThatItHasCopied(t *testing.T) {
 	restore := clone.restoreFrom(t, read(t, first.must(t, cmd).backUp(t)), keyOf(1))
 	require.Zero(t, clone.Records())
 	found, err := restore.Evicted(t.Context(), b)
-	require.NoError(t, err)
+	require.ErrorContains(t, err, "no folder in reach has 1 of the backup's archived segments")
 	require.Equal(t, len(cmd.Adopt)-1, found)
 	require.Equal(t, b["s3://first/"], b["s3://new/own/"])
 	_, saved, err := clone.Record(gone)
@@ -94,7 +94,7 @@ func TestSegmentsThatWereEvictedAfterTheBackupAreFoundInTheArchive(t *testing.T)
 		lost.folder():       {{Title: "a", Index: 3}: label},
 		"s3://new/1-other/": {{Title: "a", Index: 4}: "other media", {Title: "a", Index: 5}: "", {Title: "unknown"}: label},
 	}, lost.backUp(t)))
-	require.Len(t, next.Archives(), 3)
+	require.Len(t, next.Archives(), 4)
 	record, _, err := next.Record(media.Key{Title: "a", Index: 1})
 	require.NoError(t, err)
 	require.True(t, record.Evicted() && record.Digest == evicted.Digest)
@@ -149,4 +149,12 @@ func TestARestoreTakesNoUnlabelledObjectOfTheLostMedia(t *testing.T) {
 	require.Zero(t, back.finds(t, b, back.backUp(t)))
 	found := back.recovered(t, nil).finds(t, b, back.backUp(t))
 	require.Zero(t, found)
+}
+
+func TestARestoreListsAFolderWhoseSegmentsTheBackupRecordsOnDisks(t *testing.T) {
+	lost := newCluster(t, time.Minute, "recorded")
+	next := lost.recovered(t, nil)
+	require.Zero(t, next.finds(t, bucket{lost.folder(): {{Title: "a"}: lost.label(t)}}, lost.backUp(t)))
+	require.Len(t, next.Archives(), 1)
+	require.Equal(t, lost.folder(), next.Archives()[0].Folder)
 }
