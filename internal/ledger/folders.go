@@ -18,6 +18,8 @@ const (
 // UnknownFolders stands, in the place of a node's id, for the folders that only a lost ledger knew to be lost.
 const UnknownFolders = "unknown"
 
+const unknownName = earlierPrefix + UnknownFolders + "/"
+
 // LostFolder is a folder of copies that no deletion reaches.
 type LostFolder struct {
 	Node    string // its id, or UnknownFolders
@@ -33,7 +35,7 @@ func (f LostFolder) Forget() Setting { return Setting{Name: f.setting} }
 // the note of its boot, before which it takes no copy and clears no deletion.
 func (l *Ledger) NoteFolder(node member.ID, name string, empty bool, history member.History) (settings []Setting) {
 	if history.Recovered() && len(l.Settings(folderPrefix)) == 0 {
-		settings = []Setting{{Name: earlierPrefix + UnknownFolders + "/", Value: appendNumbers(nil, 0)}}
+		settings = []Setting{{Name: unknownName, Value: appendNumbers(nil, 0)}}
 	}
 	last, noted := l.Setting(folderPrefix + node.String())
 	if string(last) == name {
@@ -48,6 +50,54 @@ func (l *Ledger) NoteFolder(node member.ID, name string, empty bool, history mem
 	return append(settings, Setting{Name: folderPrefix + node.String(), Value: []byte(name)})
 }
 
+// NoteGivenUpFolders gives the settings that list the folders of the nodes, up to the highest id, that joined
+// after all that a recovered ledger has, and that are no members now.
+func (l *Ledger) NoteGivenUpFolders(members []member.Member, highest member.ID) (settings []Setting) {
+	if _, coversAll := l.Setting(unknownName); coversAll {
+		return nil
+	}
+	for id := member.ID(1); id <= highest; id++ {
+		_, noted := l.Setting(folderPrefix + id.String())
+		_, removed := l.Setting(RemovedPrefix + id.String())
+		if !noted && !removed && !isAmong(members, id) {
+			settings = append(settings, Setting{Name: folderPrefix + id.String(), Value: []byte(UnknownFolders)})
+		}
+	}
+	return settings
+}
+
+// NoteFoldersOf gives the settings that list the folders which a backup knows, and a recovered ledger does not.
+// The two count their deletions apart, so none is taken to have reached those folders.
+func (l *Ledger) NoteFoldersOf(backup *Ledger) (settings []Setting) {
+	if _, coversAll := l.Setting(unknownName); coversAll {
+		return nil
+	}
+	noteEarlier := func(node, name string) {
+		last, noted := l.Setting(folderPrefix + node)
+		inUse := noted && string(last) == name
+		earlier := earlierPrefix + node + "/" + name
+		if _, listed := l.Setting(earlier); !listed && !inUse {
+			settings = append(settings, Setting{Name: earlier, Value: appendNumbers(nil, 0)})
+		}
+	}
+	for _, s := range backup.Settings(earlierPrefix) {
+		node, name, _ := strings.Cut(strings.TrimPrefix(s.Name, earlierPrefix), "/")
+		noteEarlier(node, name)
+	}
+	for _, s := range backup.Settings(folderPrefix) {
+		if last, noted := l.Setting(s.Name); !noted || string(last) == UnknownFolders {
+			settings = append(settings, s)
+		} else {
+			noteEarlier(strings.TrimPrefix(s.Name, folderPrefix), string(s.Value))
+		}
+	}
+	return settings
+}
+
+func isAmong(members []member.Member, id member.ID) bool {
+	return slices.ContainsFunc(members, func(m member.Member) bool { return m.ID == id })
+}
+
 // ForgetFolder is the setting that says that a node was removed with no copy in its folder.
 func ForgetFolder(node member.ID) Setting { return Setting{Name: folderPrefix + node.String()} }
 
@@ -59,7 +109,7 @@ func (l *Ledger) LostFolders(members []member.Member) (lost []LostFolder) {
 	}
 	for _, s := range l.Settings(folderPrefix) {
 		id, err := member.ParseID(strings.TrimPrefix(s.Name, folderPrefix))
-		if err == nil && !slices.ContainsFunc(members, func(m member.Member) bool { return m.ID == id }) {
+		if err == nil && !isAmong(members, id) {
 			lost = append(lost, LostFolder{Node: id.String(), Removed: true, Cleared: l.Cleared(id), setting: s.Name})
 		}
 	}

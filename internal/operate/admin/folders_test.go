@@ -88,3 +88,18 @@ func TestALostFolderIsRememberedThoughEveryLedgerIsLost(t *testing.T) {
 	f.mustCommit(t, ledger.Command{Settings: f.leader.NoteFolder(2, "own", true, f.History())})
 	require.Empty(t, f.left(t).Lost)
 }
+
+func TestTheFolderOfAGivenUpNodeIsLostThoughTheLedgerNeverKnewTheNode(t *testing.T) {
+	f := newFollower(t)
+	f.mustImport(t, "id,duration\na,8\n")
+	f.startOn(t, 1, "own", false)
+	newest := api.Member{ID: member.ID(len(f.Members()) + 1).String(), Host: "h", URL: "http://127.0.0.1:1", PeerAddr: "127.0.0.1:2"}
+	require.NoError(t, f.holder().RevokeOthers(t.Context(), newest))
+	require.Empty(t, f.leader.LostFolders(f.Members()), "a node that a founding left out has no copy")
+
+	f.change(func() { f.history = member.NewHistory(true) })
+	require.NoError(t, f.holder().RevokeOthers(t.Context(), newest))
+	lost := f.leader.LostFolders(f.Members())
+	require.Len(t, lost, 1)
+	require.Equal(t, newest.ID, lost[0].Node)
+}

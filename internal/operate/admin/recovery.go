@@ -74,8 +74,8 @@ func (h *recoveryHandler) reopen(r *http.Request) (api.None, error) {
 	return api.None{}, h.set(r.Context(), ledger.Reopen(h.Consensus.History()))
 }
 
-// revokeOthers ends the certificates of the nodes that a recovery has left out. No surviving record may
-// say that they were removed, or that their ids were ever given out.
+// revokeOthers ends the certificates of the nodes that a founding or a recovery has left out. No surviving
+// record may say that they were removed, that their ids were ever given out, or that their folders have copies.
 func (h *recoveryHandler) revokeOthers(r *http.Request, newest api.Member) (api.None, error) {
 	last, err := clusterfile.ParseMember(newest)
 	if err != nil {
@@ -84,9 +84,13 @@ func (h *recoveryHandler) revokeOthers(r *http.Request, newest api.Member) (api.
 	if err := h.current(r.Context()); err != nil {
 		return api.None{}, err
 	}
-	revocations := roster.RevokeAllBut(h.Ledger, h.Consensus.Members(), last.ID)
-	if len(revocations) == 0 {
+	members := h.Consensus.Members()
+	settings := roster.RevokeAllBut(h.Ledger, members, last.ID)
+	if h.Consensus.History().Recovered() {
+		settings = append(settings, h.Ledger.NoteGivenUpFolders(members, last.ID)...)
+	}
+	if len(settings) == 0 {
 		return api.None{}, nil
 	}
-	return api.None{}, h.set(r.Context(), revocations...)
+	return api.None{}, h.set(r.Context(), settings...)
 }

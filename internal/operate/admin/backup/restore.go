@@ -173,7 +173,7 @@ func (r *Restore) Records() error {
 	if err := r.addProfiles(); err != nil {
 		return err
 	}
-	if err := r.borrow(r.backup.Archives()...); err != nil {
+	if err := errors.Join(r.borrow(r.backup.Archives()...), r.addFolders()); err != nil {
 		return err
 	}
 	return r.adopt(func(visit func(ledger.Adoption) bool) error {
