@@ -30,6 +30,7 @@ func foundCommand() *cobra.Command {
 nodes of a file that "wick init" wrote, and run this once. It returns when they are ready.
 
 It changes nothing if any node has a trace of a cluster. After a loss, use "wick recover" instead.
+Machines that --members leaves out can only come in by "wick join", under new ids.
 A plain "wick up" founds its cluster by itself.`,
 		Example: `  wick found --cluster wick.cluster
   wick found --cluster wick.cluster --without n3`,
@@ -60,6 +61,11 @@ A plain "wick up" founds its cluster by itself.`,
 		}
 		if err := awaitReady(ctx, cmd.ErrOrStderr(), found); err != nil {
 			return err
+		}
+		if len(found.Members) < len(file.Members) { // or "wick join" would give out an id whose first key still works
+			if err := revokeOthers(ctx, found, founder); err != nil {
+				return err
+			}
 		}
 		fmt.Fprintf(cmd.OutOrStdout(), "The cluster is founded, with %s.\n", count(len(found.Members), "node"))
 		return nil

@@ -110,7 +110,7 @@ func (n *node) beginHistory() error {
 	if asked := n.newHistory.Load(); asked.recovery {
 		err = raft.AcceptLoss(n.Dir, n.Self, asked.members, n.ledger.Applied(), asked.id)
 	} else {
-		err = raft.Found(n.Dir, n.Self, asked.members)
+		err = raft.Found(n.Dir, n.Self, asked.members, n.Cluster.Members...)
 	}
 	if errors.Is(err, raft.ErrFounded) {
 		n.Log.Warn("founded nothing, since a cluster has called meanwhile")

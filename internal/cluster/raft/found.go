@@ -27,16 +27,19 @@ func (n *Node) Founded() bool { return n.membership().known() }
 
 // Found begins a new cluster in the empty folder of a stopped node. The other members start on
 // empty folders, before or after, and follow it. It elects a leader once a majority runs.
-func Found(dir string, self member.ID, members []member.Member) error {
-	return foundCluster(vfs.Default, dir, self, members)
+//
+// Any of the listed nodes, which are the cluster file's, may be left out of the members. They must not pass for
+// nodes that joined later, or every restart would wait for them (stale.go).
+func Found(dir string, self member.ID, members []member.Member, listed ...member.Member) error {
+	return foundCluster(vfs.Default, dir, self, members, listed...)
 }
 
-func foundCluster(fs vfs.FS, dir string, self member.ID, members []member.Member) error {
+func foundCluster(fs vfs.FS, dir string, self member.ID, members []member.Member, listed ...member.Member) error {
 	return amend(fs, dir, defaultLimits, func(log *wal.Log) (wal.Batch, error) {
 		if len(log.Membership()) > 0 {
 			return wal.Batch{}, fmt.Errorf("%s: %w", dir, ErrFounded)
 		}
-		b, err := firstBatch(self, members, 0)
+		b, err := firstBatch(self, members, 0, listed...)
 		if err != nil {
 			return b, err
 		}
@@ -45,13 +48,18 @@ func foundCluster(fs vfs.FS, dir string, self member.ID, members []member.Member
 	})
 }
 
-func firstBatch(self member.ID, members []member.Member, applied uint64) (b wal.Batch, err error) {
+func firstBatch(self member.ID, members []member.Member, applied uint64, listed ...member.Member) (b wal.Batch, err error) {
 	founders, err := newMembership(0, members, nil)
 	if err != nil {
 		return b, err
 	}
 	if !founders.has(self) {
 		return b, fmt.Errorf("%s is not among the members", self)
+	}
+	for _, m := range listed {
+		if m.ID > founders.highest() {
+			founders.Highest = m.ID
+		}
 	}
 	b = wal.Batch{State: wal.State{Self: self, Term: 1, Intact: true}, Membership: founders.encode()}
 	if applied > 0 {

@@ -172,3 +172,18 @@ func TestAnOlderCopyOfAFolderFollowsARecovery(t *testing.T) {
 		s.requireOneHistory()
 	})
 }
+
+func TestAClusterThatWasFoundedWithFewOfItsFilesNodesRestarts(t *testing.T) {
+	simulate(t, 1, 3, func(s *sim) {
+		for id := range member.ID(7) {
+			s.seeds = append(s.seeds, simMember(id+1))
+		}
+		s.wipe(s.all()...)
+		require.NoError(t, foundCluster(s.disks[1].fs, simDir, 1, s.members, s.seeds...))
+		for range 2 {
+			s.start(s.all()...)
+			s.converge()
+			s.crash(s.all()...)
+		}
+	})
+}
