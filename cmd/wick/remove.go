@@ -71,6 +71,7 @@ Its certificate ends with it. A forced removal also rotates the signing keys, wh
 			}
 		}()
 		// A copy that was on its way as the drain ended holds up the removal for another round.
+		var refused error // in the round before
 		for round := 1; ; round++ {
 			if !force {
 				if err := drain(cmd, client, ids); err != nil {
@@ -86,7 +87,13 @@ Its certificate ends with it. A forced removal also rotates the signing keys, wh
 					break
 				}
 				fmt.Fprintf(cmd.OutOrStdout(), "Removed %s.\n", ids[0])
+				refused = nil
 			}
+			// A removal that takes its own mark back overtakes its repeat. A cancellation would have ended the drain.
+			if refused != nil && api.HasStatus(err, http.StatusPreconditionFailed) {
+				return refused
+			}
+			refused = err
 			if force || round == removeRounds || !api.HasStatus(err, http.StatusConflict) {
 				return err
 			}

@@ -1,6 +1,7 @@
 package roster
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"strings"
@@ -17,8 +18,15 @@ import (
 //
 // The coordinator keeps the two in step. It revokes the id of a marked node that has left, as after a removal
 // by an earlier release. It removes a member whose id is revoked, as after a return to older folders.
+//
+// A mark keeps its node unready, so none may stay when the coordinator that set it has been deposed. The next one
+// removes the node if it has no copy and can be spared. Otherwise it takes the mark back, once the node is up.
 
-const reconcileEvery = time.Second
+const (
+	reconcileEvery = time.Second
+	// abandonAfter gives a new coordinator the time to learn which nodes are up, and the command to ask again.
+	abandonAfter = 20 * time.Second
+)
 
 // Removed lists the nodes that have been removed, or are about to be.
 func Removed(l *ledger.Ledger) []member.ID {
@@ -52,11 +60,11 @@ func (s state) awaitsRevocation(id member.ID) bool {
 }
 
 // mayFinishRemoval reports whether a node that is marked or revoked has a step left that needs no operator.
-func (s state) mayFinishRemoval(id member.ID) bool {
+func (s state) mayFinishRemoval(id member.ID, copies uint64) bool {
 	if !s.has(id) {
 		return slices.Contains(s.removed, id) && s.awaitsRevocation(id)
 	}
-	return slices.Contains(s.revoked, id) && s.mayRemove(id, 0, true) == ""
+	return slices.Contains(s.removed, id) && s.mayRemove(id, copies, slices.Contains(s.revoked, id)) == ""
 }
 
 func nodesUnder(l *ledger.Ledger, prefix string) (ids []member.ID) {
@@ -70,15 +78,29 @@ func nodesUnder(l *ledger.Ledger, prefix string) (ids []member.ID) {
 
 // Run finishes removals whenever this node is the coordinator, until ctx ends.
 func (r *Roster) Run(ctx context.Context) {
+	var stuckSince map[member.ID]time.Time
 	for sleep.UntilTick(ctx, reconcileEvery) {
-		if r.View().Coordinator != r.Net.Self() || !r.Ledger.Has(member.Version6) {
-			continue
-		}
-		s := r.state(r.View())
-		for _, id := range s.removed {
-			if s.mayFinishRemoval(id) {
-				_, _ = r.decide(ctx, change{Action: finishRemoval, Member: member.Member{ID: id}}) // tried again in the next round
+		stuckSince = r.reconcile(ctx, stuckSince)
+	}
+}
+
+// reconcile takes and gives the times since which marks have kept live members unready. What fails is
+// tried again in the next round.
+func (r *Roster) reconcile(ctx context.Context, stuckSince map[member.ID]time.Time) map[member.ID]time.Time {
+	if r.View().Coordinator != r.Net.Self() || !r.Ledger.Has(member.Version6) {
+		return nil
+	}
+	s, stuck := r.state(r.View()), map[member.ID]time.Time{}
+	for _, id := range s.removed {
+		switch {
+		case s.mayFinishRemoval(id, r.Ledger.Held(id)):
+			_, _ = r.decide(ctx, change{Action: finishRemoval, Member: member.Member{ID: id}})
+		case s.has(id) && s.up.Has(id) && !slices.Contains(s.revoked, id):
+			stuck[id] = cmp.Or(stuckSince[id], time.Now())
+			if time.Since(stuck[id]) >= abandonAfter {
+				_, _ = r.decide(ctx, change{Action: abandonRemoval, Member: member.Member{ID: id}})
 			}
 		}
 	}
+	return stuck
 }

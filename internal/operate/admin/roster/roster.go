@@ -82,7 +82,9 @@ const (
 	remove
 	forceRemove
 	stop
-	finishRemoval // only the coordinator asks itself for this
+	// Only the coordinator asks itself for these.
+	finishRemoval
+	abandonRemoval
 )
 
 type change struct {
@@ -199,10 +201,15 @@ func (r *Roster) decide(ctx context.Context, c change) (outcome, error) {
 		}
 		return verdict(r.remove(ctx, c, s))
 	case finishRemoval:
-		if !s.mayFinishRemoval(id) {
+		if !s.mayFinishRemoval(id, r.Ledger.Held(id)) {
 			return outcome{}, nil
 		}
 		return verdict(r.remove(ctx, c, s))
+	case abandonRemoval:
+		if s.has(id) {
+			r.unmark(ctx, ledger.RemovedPrefix+id.String())
+		}
+		return outcome{}, nil
 	case stop:
 		return verdict(r.stop(ctx, id))
 	}

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"slices"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -141,6 +143,25 @@ func TestARemovedNodesFolderIsLostUnlessTheNodeFoundItEmpty(t *testing.T) {
 			require.NoError(t, r.set(t.Context(), l.ledger.NoteFolder(c.node, "own", true, 1)...))
 			require.NoError(t, r.Remove(t.Context(), c.node, false))
 			require.Equal(t, c.emptied, len(l.ledger.LostFolders(l.members)) == 0)
+		})
+	}
+}
+
+func TestTheMarkOfADeposedCoordinatorLeadsToARemovalOrIsTakenBack(t *testing.T) {
+	for name, up := range map[string]member.Set{"it can be spared": {0b11110}, "it is needed": {0b01010}} {
+		synctest.Test(t, func(t *testing.T) {
+			peers := peertest.InMemory(t, 4)
+			l := &leading{ledger: foundedLedger(t), members: peers.Members(), onPropose: func() {}}
+			r := leadingRoster(peers, l)
+			r.View = func() wire.View { return wire.View{Coordinator: 1, Up: up} }
+			require.NoError(t, r.set(t.Context(), ledger.Switch(ledger.RemovedPrefix+"n3", true)))
+
+			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+			defer cancel()
+			r.Run(ctx)
+			spared := up.Len() == 4
+			require.Equal(t, spared, len(l.members) == 3, name)
+			require.Equal(t, spared, Leaving(l.ledger, 3), name)
 		})
 	}
 }
