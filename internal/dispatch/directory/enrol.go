@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/ed25519"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
@@ -29,6 +30,9 @@ const (
 
 // ErrRefused means that a member which is current does not know a worker's token.
 var ErrRefused = errors.New("the cluster refuses the token: it was revoked, or is not a worker's")
+
+// ErrUntrusted means that a member runs under an authority that the worker does not know.
+var ErrUntrusted = errors.New("the token is another cluster's, or older than this one's secret")
 
 type application struct {
 	Token string            `cbor:"1,keyasint"`
@@ -95,6 +99,9 @@ func (a Applicant) Enrol(ctx context.Context, at member.Member) (peer.Credential
 		DialContext:       func(context.Context, string, string) (net.Conn, error) { return a.Dial(ctx, at, a.Authorities...) },
 	}
 	reply, err := transport.RoundTrip(request)
+	if _, untrusted := errors.AsType[*tls.CertificateVerificationError](err); untrusted {
+		err = fmt.Errorf("%w: %w", ErrUntrusted, err)
+	}
 	if err != nil {
 		return peer.Credential{}, nil, fmt.Errorf("reach %s at %s: %w", at.ID, at.PeerAddr, err)
 	}

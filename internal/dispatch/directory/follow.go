@@ -1,6 +1,7 @@
 package directory
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -27,6 +28,8 @@ const (
 	lostAfter  = 3 * time.Second
 	renewEvery = time.Hour
 	retryAfter = 250 * time.Millisecond
+	// estrangedAfter is how long a worker looks for a member that can tell it of a new authority, once most run under one.
+	estrangedAfter = 15 * time.Second
 )
 
 // ErrStartOver means that the cluster's epochs no longer follow those that the worker has seen, as after a
@@ -47,6 +50,7 @@ type FollowConfig struct {
 type Follower struct {
 	FollowConfig
 	directory atomic.Pointer[Directory]
+	untrusted map[member.ID]time.Time // since when members have shown an unknown authority; keepCertified's own
 
 	mu    sync.Mutex
 	feeds [2]feed
@@ -61,7 +65,7 @@ type feed struct {
 
 // Follow returns a Follower that begins with the directory of the worker's enrolment.
 func Follow(c FollowConfig, first *Directory) *Follower {
-	f := &Follower{FollowConfig: c}
+	f := &Follower{FollowConfig: c, untrusted: map[member.ID]time.Time{}}
 	f.adopt(first)
 	return f
 }
@@ -111,7 +115,7 @@ func (f *Follower) InTouch() bool {
 }
 
 // Run follows the cluster, and calls elected for each new coordinator. It returns nil when ctx ends,
-// or fails with ErrRefused or ErrStartOver. It outwaits any outage.
+// or fails with ErrRefused, ErrUntrusted or ErrStartOver. It outwaits any outage.
 func (f *Follower) Run(ctx context.Context, elected func()) error {
 	var polling sync.WaitGroup
 	defer polling.Wait()
@@ -197,6 +201,7 @@ func (f *Follower) keepCertified(ctx context.Context) error {
 	for sleep.For(ctx, 2*retryAfter) {
 		if f.InTouch() {
 			inTouch = time.Now()
+			clear(f.untrusted)
 		}
 		var err error
 		rotated, hasRotated := f.memberOfNewerAuthority()
@@ -215,11 +220,25 @@ func (f *Follower) keepCertified(ctx context.Context) error {
 			renewed, inTouch = time.Now(), time.Now()
 		case errors.Is(err, ErrRefused), errors.Is(err, ErrStartOver):
 			return err
+		case errors.Is(err, ErrUntrusted) && f.missedARotation():
+			return err
 		case ctx.Err() == nil:
 			complain.Do(func() { f.Log.Warn("can't reach the cluster, and will keep trying", "error", err) })
 		}
 	}
 	return nil
+}
+
+// missedARotation reports whether the cluster has moved to another authority while the worker was away.
+// Nothing that it trusts can vouch for that one, so only a new token lets it in again.
+func (f *Follower) missedARotation() bool {
+	estranged := 0
+	for _, since := range f.untrusted {
+		if time.Since(since) >= estrangedAfter {
+			estranged++
+		}
+	}
+	return estranged > len(f.directory.Load().Members)/2
 }
 
 // memberOfNewerAuthority finds a member that can replace a certificate whose authority is about to end.
@@ -278,6 +297,11 @@ func (f *Follower) renew(ctx context.Context, at member.Member) error {
 	applicant := f.Applicant
 	applicant.Authorities = f.Authorities()
 	credential, d, err := applicant.Enrol(ctx, at)
+	if errors.Is(err, ErrUntrusted) {
+		f.untrusted[at.ID] = cmp.Or(f.untrusted[at.ID], time.Now())
+	} else {
+		delete(f.untrusted, at.ID)
+	}
 	if err != nil {
 		return err
 	}

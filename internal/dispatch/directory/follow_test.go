@@ -3,6 +3,7 @@ package directory_test
 import (
 	"bufio"
 	"context"
+	"crypto/tls"
 	"errors"
 	"log/slog"
 	"net"
@@ -33,6 +34,7 @@ type cluster struct {
 	beliefs    [members + 1]directory.Directory
 	refusal    error
 	enrolments int
+	rotated    member.Set // they show an authority that the worker does not know
 }
 
 func start(t *testing.T) *cluster {
@@ -54,6 +56,11 @@ func start(t *testing.T) *cluster {
 }
 
 func (c *cluster) dialAnonymously(_ context.Context, to member.Member, _ ...peer.Authority) (net.Conn, error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.rotated.Has(to.ID) {
+		return nil, &tls.CertificateVerificationError{Err: errors.New("unknown authority")}
+	}
 	near, far := net.Pipe()
 	go func() {
 		defer far.Close()
@@ -166,5 +173,21 @@ func TestAWorkerHasANewCertificateBeforeItsSignerIsRemoved(t *testing.T) {
 		}
 		time.Sleep(time.Second) // its connections close, and it makes new ones
 		require.True(t, c.worker.InTouch())
+	})
+}
+
+func TestAWorkerThatMissedARotationEnds(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := start(t)
+		c.elect(directory.Directory{Epoch: 7}, 1, 2, 3, 4, 5)
+		for id := member.ID(1); id <= members/2+1; id++ {
+			require.Empty(t, c.ended, "a few addresses may have passed to another cluster")
+			c.mu.Lock()
+			c.rotated.Add(id)
+			c.mu.Unlock()
+			time.Sleep(5 * time.Minute)
+		}
+		require.Len(t, c.ended, 1)
+		require.ErrorContains(t, <-c.ended, "older than this one's secret")
 	})
 }

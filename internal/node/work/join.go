@@ -66,11 +66,9 @@ func join(ctx context.Context, cfg Config, earlier *session) (*session, error) {
 }
 
 // isHopeless reports whether another try would fail in the same way.
-func isHopeless(err error) bool { return isUntrusted(err) || errors.Is(err, errNoMember) }
-
-func isUntrusted(err error) bool {
+func isHopeless(err error) bool {
 	_, untrusted := errors.AsType[*tls.CertificateVerificationError](err)
-	return untrusted
+	return untrusted || errors.Is(err, errNoMember)
 }
 
 func enrol(ctx context.Context, cfg Config, applicant directory.Applicant, locate func(context.Context) (member.Member, error)) (*session, error) {
@@ -79,9 +77,6 @@ func enrol(ctx context.Context, cfg Config, applicant directory.Applicant, locat
 		return nil, err
 	}
 	credential, first, err := applicant.Enrol(ctx, at)
-	if isUntrusted(err) {
-		return nil, fmt.Errorf("the token is another cluster's, or older than this one's secret: %w", err)
-	}
 	if err != nil {
 		return nil, err
 	}
