@@ -6,7 +6,7 @@
 
 **Cause.** A worker learns of a new authority only while the members still accept the old one. It took an unknown authority for an outage.
 
-**Fix.** It exits with the reason, once most members have shown an unknown authority for 15 s. It needs a new token: the old secret may have leaked, so that can't vouch for the new one afterwards.
+**Fix.** It exits with the reason, once most members have shown an unknown authority for 15 s. It does not work on: like any worker that starts after a rotation, it needs a new token.
 
 **Test.** `TestAWorkerThatMissedARotationEnds`.
 

@@ -1,6 +1,8 @@
 package admin
 
 import (
+	"net/http"
+	"net/http/httptest"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -94,11 +96,16 @@ func TestTheFolderOfAGivenUpNodeIsLostThoughTheLedgerNeverKnewTheNode(t *testing
 	f.mustImport(t, "id,duration\na,8\n")
 	f.startOn(t, 1, "own", false)
 	newest := api.Member{ID: member.ID(len(f.Members()) + 1).String(), Host: "h", URL: "http://127.0.0.1:1", PeerAddr: "127.0.0.1:2"}
-	require.NoError(t, f.holder().RevokeOthers(t.Context(), newest))
+	revokeOthers := func() {
+		r := httptest.NewRequestWithContext(t.Context(), http.MethodPost, "/", nil)
+		_, err := f.handler.recovery.revokeOthers(r, newest)
+		require.NoError(t, err)
+	}
+	revokeOthers()
 	require.Empty(t, f.leader.LostFolders(f.Members()), "a node that a founding left out has no copy")
 
 	f.change(func() { f.history = member.NewHistory(true) })
-	require.NoError(t, f.holder().RevokeOthers(t.Context(), newest))
+	revokeOthers()
 	lost := f.leader.LostFolders(f.Members())
 	require.Len(t, lost, 1)
 	require.Equal(t, newest.ID, lost[0].Node)
