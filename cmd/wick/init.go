@@ -18,6 +18,7 @@ func initCommand() *cobra.Command {
 		file            clusterfile.File
 		path            string
 		nodesEach, port int
+		ids             []string
 	)
 	cmd := &cobra.Command{
 		Use:   "init MACHINE...",
@@ -35,11 +36,15 @@ only the keys of that machine's nodes. Copy each to its machine, and run
 	flags.StringVar(&path, "cluster", local.ClusterFileName, "your `FILE` to write; the machines' go beside it")
 	flags.IntVar(&nodesEach, "nodes-per-host", 1, "nodes on each machine")
 	flags.IntVar(&port, "port", local.DefaultPort, "first port on each machine; each node takes two")
+	flags.StringSliceVar(&ids, "ids", nil, "for a cluster that has lost its files: each node's `ID`, in the order of the machines")
 	flags.BoolVar(&file.Public, "public", false, publicUsage)
 	addProfileFlags(flags, &file.Profile)
 
 	cmd.RunE = func(cmd *cobra.Command, machines []string) (err error) {
 		file.Members, err = clusterfile.OnMachines(machines, nodesEach, port)
+		if err == nil && ids != nil {
+			err = clusterfile.Renumber(file.Members, ids)
+		}
 		if err != nil {
 			return err
 		}

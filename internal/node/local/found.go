@@ -2,6 +2,7 @@ package local
 
 import (
 	"fmt"
+	"io/fs"
 	"net"
 	"os"
 	"path/filepath"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/cluster/raft"
+	"github.com/wick-cluster/wick/internal/node/dirlock"
 	"github.com/wick-cluster/wick/internal/operate/clusterfile"
 )
 
@@ -21,6 +23,9 @@ func (m *machine) prepare() error {
 			return err
 		}
 	}
+	if err := m.checkIDs(); err != nil {
+		return err
+	}
 	if exists(m.ClusterFile) {
 		m.explainWait()
 		return nil
@@ -30,6 +35,25 @@ func (m *machine) prepare() error {
 	}
 	founder := m.members[0]
 	return raft.Found(m.folder(founder), founder.ID, m.members)
+}
+
+// checkIDs notices a replacement for a lost cluster file that calls the nodes by other ids. They would
+// start on empty folders, beside the one that the operator has taken the old file's mark off.
+func (m *machine) checkIDs() error {
+	if !slices.ContainsFunc(m.members, func(self member.Member) bool { return !hasLog(m.folder(self)) }) {
+		return nil
+	}
+	folders, err := os.ReadDir(m.Dir)
+	for _, folder := range folders {
+		name, path := folder.Name(), m.path(folder.Name())
+		runsHere := slices.ContainsFunc(m.members, func(self member.Member) bool { return self.ID.String() == name })
+		marks, _ := fs.Glob(os.DirFS(path), "cluster-*") // the pattern is sound
+		if hasLog(path) && len(marks) == 0 && !runsHere && !dirlock.WasRemoved(path) {
+			return fmt.Errorf(`%s has a ledger, but the cluster file has no %s on this machine: `+
+				`write the files again with "wick init --ids", or move that folder away`, path, name)
+		}
+	}
+	return err
 }
 
 // HasLogs reports whether any node in a data folder has a Raft log, and so has run before.

@@ -1,9 +1,11 @@
 package clusterfile
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"net"
+	"slices"
 	"strconv"
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
@@ -40,6 +42,21 @@ func OnMachines(names []string, nodesEach, firstPort int) (members []member.Memb
 		}
 	}
 	return members, checkSize(len(members))
+}
+
+// Renumber gives nodes the ids that they have in an existing cluster, and puts them in that order.
+func Renumber(members []member.Member, ids []string) (err error) {
+	if len(ids) != len(members) {
+		return fmt.Errorf("%d nodes need as many ids, not %d", len(members), len(ids))
+	}
+	for i, id := range ids {
+		members[i].ID, err = member.ParseID(id)
+		if err != nil {
+			return err
+		}
+	}
+	slices.SortFunc(members, func(a, b member.Member) int { return cmp.Compare(a.ID, b.ID) })
+	return nil
 }
 
 // OnMachine lays out one machine's nodes. They have no ids yet.
