@@ -60,7 +60,7 @@ func (n *Network) maySpeak(id member.ID, proto string) bool {
 	case protoMessages:
 		return id.Role() == member.RoleMember || id.Role() == member.RoleWorker
 	case protoTunnel:
-		return n.roleOf(id) == member.RoleMember
+		return n.roleOf(id) == member.RoleMember || id.Role() == member.RoleOperator
 	}
 	return proto == protoHTTP
 }

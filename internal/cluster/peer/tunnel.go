@@ -49,6 +49,12 @@ func (n *Network) openTunnel(ctx context.Context, via, to member.ID, ackTimeout 
 	if err != nil {
 		return nil, fmt.Errorf("%w: %s is out of reach", errNoTunnel, via)
 	}
+	return requestTunnel(ctx, conn, via, to, ackTimeout)
+}
+
+// requestTunnel closes the connection to the go-between if it fails.
+func requestTunnel(ctx context.Context, conn *tls.Conn, via, to member.ID, ackTimeout time.Duration) (net.Conn, error) {
+	raw := conn.NetConn()
 	stop := context.AfterFunc(ctx, func() { raw.Close() })
 	request := binary.BigEndian.AppendUint32(nil, uint32(to))
 	answer := []byte{tunnelFailed}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync/atomic"
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/operate/api"
@@ -14,7 +15,7 @@ import (
 func (f *File) FindNode(ctx context.Context) (server string, ready bool) {
 	server, ready = findAmong(ctx, f.Members)
 	for left, found, serves := slices.Clone(f.Members), server, ready; found != ""; found, serves = findAmong(ctx, left) {
-		conn, err := (&destination{file: f, server: found}).dial(ctx)
+		conn, err := (&destination{file: f, server: found, forwarded: new(atomic.Pointer[member.Member])}).dial(ctx)
 		if err == nil {
 			_ = conn.Close()
 		}

@@ -61,6 +61,8 @@ var ErrOtherSecret = errors.New("it runs with another secret")
 type transport struct {
 	file *File
 	ways sync.Map // a URL's host and port, to its *http.Transport
+	// forwarded is the node whose ports a tunnel has brought to this machine, if any.
+	forwarded atomic.Pointer[member.Member]
 }
 
 func (t *transport) RoundTrip(r *http.Request) (*http.Response, error) {
@@ -80,7 +82,7 @@ func (t *transport) RoundTrip(r *http.Request) (*http.Response, error) {
 	}
 	way, known := t.ways.Load(r.URL.Host)
 	if !known {
-		to := &destination{file: t.file, server: "http://" + r.URL.Host}
+		to := &destination{file: t.file, server: "http://" + r.URL.Host, forwarded: &t.forwarded}
 		way, _ = t.ways.LoadOrStore(r.URL.Host, &http.Transport{
 			DialContext:         func(ctx context.Context, _, _ string) (net.Conn, error) { return to.dial(ctx) },
 			MaxIdleConnsPerHost: api.Direct.MaxIdleConnsPerHost, IdleConnTimeout: api.Direct.IdleConnTimeout,
@@ -100,6 +102,8 @@ type destination struct {
 	file   *File
 	server string
 	asked  atomic.Pointer[member.Member]
+
+	forwarded *atomic.Pointer[member.Member] // the transport's
 }
 
 func (d *destination) dial(ctx context.Context) (net.Conn, error) {
@@ -108,7 +112,7 @@ func (d *destination) dial(ctx context.Context) (net.Conn, error) {
 		node = &d.file.Members[i]
 	}
 	if node != nil {
-		conn, err := d.dialNode(ctx, *node)
+		conn, err := d.dialByAnyWay(ctx, *node)
 		if _, replaced := errors.AsType[x509.HostnameError](err); !replaced {
 			return conn, err
 		}
@@ -120,6 +124,7 @@ func (d *destination) dial(ctx context.Context) (net.Conn, error) {
 	if tunnel, ok := throughTunnel(d.server, says); ok {
 		if conn, err := d.dialNode(ctx, tunnel); err == nil {
 			d.asked.Store(&tunnel)
+			d.forwarded.Store(&tunnel)
 			return conn, nil
 		}
 	}
@@ -136,6 +141,23 @@ func throughTunnel(server string, node member.Member) (_ member.Member, ok bool)
 	onLoopback := host == "localhost" || net.ParseIP(host).IsLoopback()
 	node.PeerAddr = net.JoinHostPort(host, port)
 	return node, onLoopback && host != own
+}
+
+// dialByAnyWay goes through the forwarded node, if the node's own address is out of reach.
+func (d *destination) dialByAnyWay(ctx context.Context, node member.Member) (net.Conn, error) {
+	conn, directErr := d.dialNode(ctx, node)
+	via := d.forwarded.Load()
+	if directErr == nil || via == nil || *via == node {
+		return conn, directErr
+	}
+	if via.ID == node.ID {
+		return d.dialNode(ctx, *via)
+	}
+	conn, err := peer.DialAsOperatorThrough(ctx, d.file.Secret, *via, node.ID, d.file.Outgoing...)
+	if err != nil {
+		return nil, fmt.Errorf("%w; and by way of %s: %w", directErr, via.ID, err)
+	}
+	return conn, nil
 }
 
 func (d *destination) dialNode(ctx context.Context, node member.Member) (net.Conn, error) {
