@@ -37,6 +37,8 @@ func (e *Encoder) attachDubs(ctx context.Context, group *child.Group, film *medi
 		}
 		if err == nil {
 			_, err = film.Attach(&dub)
+		} else if source.Forbidden(err) {
+			err = fmt.Errorf("%w, so %s", err, source.Unread)
 		}
 		if err != nil {
 			notes = append(notes, leftOut("Audio", []recipe.Sidecar{file}, err.Error())...)

@@ -17,12 +17,12 @@ import (
 
 // CheckSidecars fails with encode.ErrSource unless each of a title's subtitle tracks can be made from a
 // file near its source. Given the plan of a new probe of that source, it also fails if the probe took
-// other files, or if the cues or the language of one have changed.
+// other files, or if the cues, the start or the language of one have changed.
 func (e *Encoder) CheckSidecars(ctx context.Context, title *media.Title, probed *media.Plan) error {
 	files := sidecarsOf(&title.Plan)
 	if probed != nil {
 		now := sidecarsOf(probed)
-		if len(files) > 0 && !files[0].partsForced { // a newer recipe makes one more track of the very same file
+		if len(files) > 0 && files[0].rules.Cues < recipe.ComposedCues { // a newer recipe makes one more track of the very same file
 			now = slices.DeleteFunc(now, func(f sidecarTrack) bool { return f.Part == cue.ForcedPart })
 		}
 		// Another video in the folder keeps a probe from a file that is named for no film, but the title still has it.
@@ -31,8 +31,12 @@ func (e *Encoder) CheckSidecars(ctx context.Context, title *media.Title, probed 
 			return encode.Fault("it has other files of subtitles")
 		}
 		for _, f := range files {
-			if i := slices.IndexFunc(now, f.sameFile); i >= 0 && f.declared && f.language != now[i].language {
+			switch i := slices.IndexFunc(now, f.sameFile); {
+			case i < 0:
+			case f.rules.Declared && f.language != now[i].language:
 				return encode.Fault("a file of subtitles names another language")
+			case f.shiftsAlike(now[i]) && f.Offset != now[i].Offset:
+				return encode.Fault("a file of subtitles counts from another start")
 			}
 		}
 		// Another recipe may sum the same cues differently, so a sum proves only that they are the same.
@@ -72,9 +76,16 @@ type sidecarTrack struct {
 	*recipe.Subtitles
 	rendition media.Rendition
 	language  string
-	declared  bool // the language can change while the name stays
-	// partsForced says that its recipe gives a file's forced cues a track of their own.
-	partsForced bool
+	forced    bool
+	rules     recipe.Rules
+}
+
+// shiftsAlike reports whether the recipes of two tracks would find the same start in one file.
+func (t sidecarTrack) shiftsAlike(other sidecarTrack) bool {
+	if t.rules.Cues == other.rules.Cues {
+		return true
+	}
+	return t.rules.Cues >= recipe.ComposedCues && t.Sum == other.Sum && !t.forced
 }
 
 func (t sidecarTrack) sameFile(other sidecarTrack) bool {
@@ -89,7 +100,7 @@ func sidecarsOf(plan *media.Plan) (tracks []sidecarTrack) {
 	for _, listed := range plan.Tracks() {
 		if listed.File == 0 && r.FromSidecar(&listed) {
 			text := &r.Subtitles[listed.InRecipe().Number()]
-			tracks = append(tracks, sidecarTrack{text, listed.Rendition, listed.Language, r.Rules().Declared, r.Rules().Cues >= recipe.ComposedCues})
+			tracks = append(tracks, sidecarTrack{text, listed.Rendition, listed.Language, listed.Forced, r.Rules()})
 		}
 	}
 	return tracks

@@ -9,6 +9,7 @@ import (
 	"io"
 	"io/fs"
 	"net/http"
+	"regexp"
 	"strings"
 	"time"
 )
@@ -81,7 +82,7 @@ func (s proven) read(ctx context.Context, offset, count int64, silence time.Dura
 	switch {
 	case errors.Is(err, errMisfit):
 		return piece{}, brief("%v", err)
-	case forbidden(err):
+	case Forbidden(err):
 		return piece{}, unauthorized("%v", err)
 	case p.page:
 		return piece{}, brief("the server sent a web page in place of the file")
@@ -89,9 +90,9 @@ func (s proven) read(ctx context.Context, offset, count int64, silence time.Dura
 	return p, err
 }
 
-// forbidden reports whether a store has refused access, which says nothing of the file. A policy or a mode
+// Forbidden reports whether a store has refused access, which says nothing of the file. A policy or a mode
 // that was changed by mistake is soon changed back. An object that was moved to cold storage gets a 403 too, but lasts.
-func forbidden(err error) bool {
+func Forbidden(err error) bool {
 	answer, _ := errors.AsType[refusal](err)
 	if answer.Code == "InvalidObjectState" {
 		return false
@@ -143,7 +144,7 @@ func pieceIn(reply *http.Response, body io.Reader, offset, count int64) (piece, 
 
 // isPage reports whether a piece begins as HTML, or a temporary redirect has led to HTML or to something too short.
 func isPage(reply *http.Response, p piece, offset int64) bool {
-	if offset == 0 && strings.HasPrefix(http.DetectContentType(p.data), "text/html") {
+	if offset == 0 && beginsAsHTML(p.data) {
 		return true
 	} else if reply.StatusCode != http.StatusRequestedRangeNotSatisfiable && !labelledPage(reply, p) {
 		return false
@@ -154,6 +155,18 @@ func isPage(reply *http.Response, p piece, offset int64) bool {
 		}
 	}
 	return false
+}
+
+var (
+	// openingComments may run past the end of a piece.
+	openingComments = regexp.MustCompile(`(?s)\A(\s*<!--.*?(-->|\z))+`)
+	samiRoot        = regexp.MustCompile(`(?i)<sami[\s>]`)
+)
+
+// beginsAsHTML tells a page from subtitles in markup, which may open with a comment too, or be wrapped in HTML's tags.
+func beginsAsHTML(data []byte) bool {
+	data = data[len(openingComments.Find(data)):]
+	return strings.HasPrefix(http.DetectContentType(data), "text/html") && !samiRoot.Match(data)
 }
 
 // labelledPage goes by the type only for a small file, since some servers call anything HTML.

@@ -132,12 +132,19 @@ func (s *search) list(folder, prefix string) (names []string, whole bool) {
 		return names, whole
 	case !errors.Is(err, encode.ErrSource):
 		s.failed = fmt.Errorf("list the folder %q for subtitles and audio: %w", folder, err)
-	case s.refused == nil:
-		s.refused = fmt.Errorf("%q: %w", folder, err)
 	default:
-		s.refused = fmt.Errorf("%w; %q: %w", s.refused, folder, err)
+		s.refuse(folder, err)
 	}
 	return nil, true
+}
+
+// refuse notes a folder or a file that the store will not give.
+func (s *search) refuse(name string, err error) {
+	err = fmt.Errorf("%q: %w", name, err)
+	if s.refused != nil {
+		err = fmt.Errorf("%w; %w", s.refused, err)
+	}
+	s.refused = err
 }
 
 // holdsTTML looks at how a file of XML begins.
@@ -149,6 +156,8 @@ func (s *search) holdsTTML(name string) bool {
 	head, err := s.source.Sidecar(SidecarLocation{Name: name}, opening)
 	if err != nil && !errors.Is(err, encode.ErrSource) {
 		s.failed = fmt.Errorf("read %q: %w", name, err)
+	} else if Forbidden(err) {
+		s.refuse(name, err)
 	}
 	// Its tags are ASCII in any encoding, but for the zeros of UTF-16.
 	text := strings.ReplaceAll(string(head.Data), "\x00", "")

@@ -41,6 +41,10 @@ func (s *Source) Sidecar(place SidecarLocation, most int64) (Text, error) {
 		o.version = place.Version
 		at = o
 	}
+	// A title's import has read the file, so a ban may pass. Its earlier versions may never have been allowed.
+	if s.pass == nil && place.Version == "" {
+		at = proven{at}
+	}
 	p, err := fetch(s.ctx, at, 0, most)
 	t := Text{Data: p.data, Size: p.size}
 	if p.young == 0 {

@@ -28,12 +28,13 @@ type shelf struct {
 	*follower
 	t     *testing.T
 	files map[string]string
+	notes []string // of every probe
 }
 
 var shelfLanguages = []string{"de", "en", "es", "fr", "it"}
 
 func newShelf(t *testing.T, files map[string]string) *shelf {
-	s := &shelf{newFollower(t), t, files}
+	s := &shelf{newFollower(t), t, files, nil}
 	s.handler.importing.importer.Sources = s
 	s.handler.importing.importer.ProbeTracks, s.handler.tracks.ProbeTracks = s.probeTracks, s.probeTracks
 	s.handler.monitor.Setbacks = func(context.Context) starts.Setbacks { return starts.Setbacks{} }
@@ -101,7 +102,7 @@ func (s *shelf) ProbeWith(ctx context.Context, location string, _ recipe.Options
 			}
 		}
 	}
-	return plan, nil, err
+	return plan, s.notes, err
 }
 
 func (s *shelf) probeTracks(_ context.Context, _ *media.Plan, location string) (media.Plan, []string, error) {

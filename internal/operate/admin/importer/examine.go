@@ -179,6 +179,9 @@ func (r *Import) look(ctx context.Context, f *finding) (err error) {
 	if err := r.probe(ctx, f, &state, options); err != nil || f.passed != nil {
 		return err
 	}
+	if err := checkUnread(f, old); err != nil {
+		return err
+	}
 	if err := r.follow(ctx, f, old, files.Revisions); err != nil {
 		return err
 	}
