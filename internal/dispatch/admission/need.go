@@ -27,6 +27,8 @@ type streams struct {
 	starting   time.Duration                   // the prices of those that have yet to play on
 	steerable  time.Duration                   // what steering could still take off their prices
 
+	failedTrials float64 // the share of the last ones; see trial.go
+
 	// A new coordinator hears of each stream within a segment's length. Until then it counts on what its predecessor had.
 	inherited   float64 // slots
 	inheritedAt time.Time
@@ -53,6 +55,7 @@ type stream struct {
 	Stream
 	shared bool // several viewers are on their way
 	until  time.Time
+	trial  trial
 }
 
 // moment is a segment of a title's video, in whichever rung.
@@ -93,7 +96,9 @@ type expiry struct {
 }
 
 // Watch books a stream. Its viewer has left the one that it was on.
-func (c *Controller) Watch(now time.Time, next Stream) {
+func (c *Controller) Watch(now time.Time, next Stream) { c.book(now, next, trial{}) }
+
+func (c *Controller) book(now time.Time, next Stream, t trial) {
 	next.In = min(next.In, wire.Horizon)
 	s := &c.streams
 	old, known := s.at[next.Key]
@@ -106,7 +111,7 @@ func (c *Controller) Watch(now time.Time, next Stream) {
 	s.drop(next.Key.At(next.Key.Index - 1))
 	s.drop(next.Key)
 
-	booked := stream{next, old.shared || joins, now.Add(streamFor)}
+	booked := stream{next, old.shared || joins, now.Add(streamFor), t}
 	s.at[next.Key] = booked
 	s.expires = append(s.expires, expiry{next.Key, booked.until})
 	s.count(booked, 1)
@@ -125,10 +130,15 @@ func audioPrice(plan *media.Plan) time.Duration {
 // Near is Watch for a viewer who has saved segments ahead. Many who fetch a segment never play on, so unless
 // its origin is sure of it, it costs nothing until it has come nearer.
 func (c *Controller) Near(now time.Time, next Stream, sure bool) {
-	if old := c.streams.at[next.Key]; !sure && old.Price == 0 && old.In <= next.In {
-		next.Price, next.Least = 0, 0
+	old, share := c.streams.at[next.Key], 1.0
+	switch {
+	case !sure && old.Price == 0 && old.In <= next.In:
+		share = 0
+	case next.Viewer == 0:
+		share = c.streams.try(now, &old.trial, &next)
 	}
-	c.Watch(now, next)
+	next.Price, next.Least = scale(next.Price, share), scale(next.Least, share)
+	c.book(now, next, old.trial)
 }
 
 // Inherit takes an origin's word of the slots that were booked with the last coordinator.
@@ -163,7 +173,10 @@ func (s *streams) expire(now time.Time) {
 		s.inherited = 0
 	}
 	for ; len(s.expires) > 0 && now.After(s.expires[0].until); s.expires = s.expires[1:] {
-		if e := s.expires[0]; s.at[e.key].until.Equal(e.until) {
+		e := s.expires[0]
+		booked := s.at[e.key]
+		if booked.until.Equal(e.until) {
+			s.endTrial(&booked.trial)
 			s.drop(e.key)
 		}
 	}

@@ -136,6 +136,30 @@ func TestViewersWhoFillTheirBuffersWithinOneMessageCount(t *testing.T) {
 	require.NotNil(t, r.View(r.now).BitrateCap)
 }
 
+func TestOnlyThoseWhoPlayOnThroughSavedSegmentsStayBooked(t *testing.T) {
+	for name, c := range map[string]struct {
+		titles  int // that are read in turn, 25 a second
+		playsOn bool
+	}{
+		"a crawler":                 {titles: 1000},
+		"one that soon comes round": {titles: 80},
+		"viewers":                   {titles: 80, playsOn: true},
+	} {
+		r := newRig(t, 3, 8)
+		for i := range 300 {
+			k, in := key(fmt.Sprint("t", i%c.titles), 20), 19
+			if c.playsOn {
+				in -= i / c.titles
+			}
+			r.demand(1, &wire.Demand{Nearing: []wire.Nearing{{Key: k, In: in}, {Key: k, In: in - 1, Sure: true}}})
+			r.pass(40 * time.Millisecond)
+		}
+		view := r.View(r.now)
+		require.Equal(t, c.playsOn, view.Full, name)
+		require.Equal(t, c.playsOn, view.BitrateCap != nil, name)
+	}
+}
+
 func TestWorkersThatAreStillCatchingUpShortenNoLadder(t *testing.T) {
 	r := newTerm(t, 5, 4)
 	r.fault = "catching up with the cluster"

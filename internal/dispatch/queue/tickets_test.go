@@ -130,3 +130,13 @@ func rungsAfterReload(t *testing.T, atItsOwnNode bool) int {
 	require.Len(t, r.verdicts, 1)
 	return r.verdicts[0].Rungs
 }
+
+func TestACrawlerOfSavedSegmentsThatTakesTicketsShutsNobodyOut(t *testing.T) {
+	r := newRig(t, 3, 8)
+	for viewer := wire.ViewerID(1); viewer <= 300; viewer++ {
+		opening := wire.Ask{Key: key(fmt.Sprint("t", viewer), 0), Start: wire.Starts}
+		r.demand(1, &wire.Demand{Requests: []wire.Request{{Viewer: viewer, Ask: opening, In: 19}}})
+		r.pass(40 * time.Millisecond)
+	}
+	known.Bug(t, func(t require.TestingT) { require.False(t, r.View(r.now).Full) })
+}
