@@ -3,6 +3,7 @@ package readlease
 import (
 	"context"
 	"errors"
+	"maps"
 	"sync"
 	"time"
 
@@ -153,6 +154,12 @@ func (k *Keeper) listLeases(ctx context.Context) (leaseList, error) {
 	}
 	list := leaseList{Decided: k.decided()}
 	list.Left, err = k.grants.running(epoch, k.longestLease())
+	// Leases are measured against today's length, which must not revive one that is recorded as ended.
+	// Only the nodes that a recovery gave up may turn out to have had a longer one.
+	maps.DeleteFunc(list.Left, func(id member.ID, _ time.Duration) bool {
+		_, ended := k.Ledger.Setting(k.endedSetting(id))
+		return ended && id != givenUp && !k.isMember(id)
+	})
 	return list, err
 }
 

@@ -298,6 +298,16 @@ func TestANewLeaderWaitsForTheLeasesOfTheOldOne(t *testing.T) {
 	})
 }
 
+func TestALongerLeaseDoesNotReviveThatOfARemovedNode(t *testing.T) {
+	simulate(t, member.Newest, func(t *testing.T, c *cluster) {
+		c.cut(5)
+		c.change(func() { c.members = slices.Clone(c.members[:4]) })
+		time.Sleep(2 * DefaultLength)
+		c.commit(ledger.Command{Settings: []ledger.Setting{Length{Current: time.Hour}.Setting()}})
+		require.Less(t, c.takeDown(withdrawal), time.Second)
+	})
+}
+
 func TestANodeThatWasRemovedIsWaitedForToo(t *testing.T) {
 	for _, leader := range []member.ID{1, 3} {
 		simulate(t, member.Newest, func(t *testing.T, c *cluster) {
