@@ -4,10 +4,14 @@ package workers_test
 
 import (
 	"path/filepath"
+	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
+	"github.com/wick-cluster/wick/internal/known"
 	"github.com/wick-cluster/wick/internal/node/local"
 	"github.com/wick-cluster/wick/test/rig"
 )
@@ -25,4 +29,23 @@ func TestAWorkerWorksOnThroughARotationOfTheSecret(t *testing.T) {
 	coordinator, _ := c.Coordinator()
 	rig.Await(t, "the worker encodes", func() bool { return coordinator.SeesWorker(worker).Busy.Prewarm > 0 })
 	assert.NotContains(t, worker.Log(), "joining again")
+}
+
+func TestAWorkerThatSleptThroughARotationWorksOn(t *testing.T) {
+	c := rig.Up(t, rig.Options{})
+	worker := startWorkers(c, c.Nodes[0], 1)[0]
+	worker.Send(syscall.SIGSTOP)
+	rig.Kill(c.Nodes...) // so that no news waits in its sockets
+	for _, n := range c.Nodes {
+		n.Start()
+	}
+	c.Coordinator()
+	rig.Run(t, rig.Binary(t), "secret", "rotate", "--cluster", filepath.Join(c.Dir, local.ClusterFileName))
+
+	const isBack, isLost = "following a new coordinator", "older than this one's secret"
+	before := len(worker.Log())
+	said := func(text string) bool { return strings.Contains(worker.Log()[before:], text) }
+	worker.Send(syscall.SIGCONT)
+	rig.Await(t, "the worker meets a member", func() bool { return said(isBack) || said(isLost) })
+	known.Bug(t, func(t require.TestingT) { require.False(t, said(isLost)) })
 }

@@ -1,0 +1,26 @@
+//go:build linux
+
+package lifecycle
+
+import (
+	"net/http"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wick-cluster/wick/internal/known"
+	"github.com/wick-cluster/wick/test/rig"
+)
+
+func TestANodeThatAwaitsItsBackupAsksForNoViewers(t *testing.T) {
+	rig.Parallel(t)
+	c := rig.Up(t, rig.Options{})
+	wipe(t, c.Nodes[:2], "")
+	require.Contains(t, recoverAll(t, c), "serves no media")
+	reply := c.Nodes[2].Get("/readyz")
+	require.NoError(t, reply.Err)
+	known.Bug(t, func(t require.TestingT) {
+		require.Equal(t, http.StatusServiceUnavailable, reply.Status)
+		require.Contains(t, string(reply.Body), "restore")
+	})
+}
