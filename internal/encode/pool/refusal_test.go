@@ -20,13 +20,13 @@ import (
 	"github.com/wick-cluster/wick/internal/media"
 )
 
-func contents(t *testing.T, path string) []byte {
+func contents(t testing.TB, path string) []byte {
 	data, err := os.ReadFile(path)
 	require.NoError(t, err)
 	return data
 }
 
-func written(t *testing.T, name string, data []byte) string {
+func written(t testing.TB, name string, data []byte) string {
 	path := filepath.Join(t.TempDir(), name)
 	require.NoError(t, os.WriteFile(path, data, 0o600))
 	return path

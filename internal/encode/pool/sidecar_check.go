@@ -25,6 +25,14 @@ func (e *Encoder) CheckSidecars(ctx context.Context, title *media.Title, probed 
 		if len(files) > 0 && files[0].rules.Cues < recipe.ComposedCues { // a newer recipe makes one more track of the very same file
 			now = slices.DeleteFunc(now, func(f sidecarTrack) bool { return f.Part == cue.ForcedPart })
 		}
+		// A newer recipe that reads more of a file may find more tracks in it. The title's own cues then tell if it has changed.
+		reread := map[string]bool{}
+		for _, f := range files {
+			if i := slices.IndexFunc(now, f.sameFile); i >= 0 && f.rules.Cues != now[i].rules.Cues && f.Sum != now[i].Sum {
+				reread[f.Sidecar] = true
+			}
+		}
+		now = slices.DeleteFunc(now, func(f sidecarTrack) bool { return reread[f.Sidecar] && !slices.ContainsFunc(files, f.sameFile) })
 		// Another video in the folder keeps a probe from a file that is named for no film, but the title still has it.
 		named := slices.DeleteFunc(slices.Clone(files), func(f sidecarTrack) bool { return !source.NamedFor(title.Plan.Source.Location, f.Sidecar) })
 		if !within(now, files) || !within(named, now) {

@@ -18,7 +18,7 @@ var rules = [Version + 1]Rules{
 	4: {Decoding: Wary, Cues: TimedCues, Ending: Flush, Declared: true},
 	5: {Decoding: Wary, Scaler: OwnScaler, Cues: ComposedCues, Ending: Flush, Declared: true},
 	6: {Decoding: Wary, Scaler: OwnScaler, Cues: ComposedCues, Ending: Flush, Declared: true},
-	7: {Decoding: Wary, Scaler: OwnScaler, Cues: ComposedCues, Ending: Flush, Declared: true},
+	7: {Decoding: Wary, Scaler: OwnScaler, Cues: WholeCues, Ending: Flush, Declared: true},
 }
 
 // Rules gives those of the recipe's version.
@@ -55,6 +55,9 @@ const (
 	// ComposedCues is as TimedCues, but follows the specification of TTML, finds the rate of SCC, keeps a repeated
 	// sign in captions, reads EBU STL, and gives forced cues a track.
 	ComposedCues
+	// WholeCues is as ComposedCues, but loses no text to brackets in SubViewer, a stray tag in TTML, or a shared row or
+	// a long-set mode in captions. It names each line with a bad time, and shifts a forced file as it does any other.
+	WholeCues
 )
 
 // Ending says how long the last frame of audio lasts.

@@ -37,6 +37,15 @@ type Subtitles struct {
 	// Width and Height are the source's, for TTML that places its text by pixels.
 	Width  int `cbor:"40,keyasint,omitempty"`
 	Height int `cbor:"41,keyasint,omitempty"`
+	// Modes lists where a stream's captions rely on a command that may lie before a run.
+	Modes []CaptionMode `cbor:"70,keyasint,omitempty"`
+}
+
+// CaptionMode says that a command of CEA-608, such as the one for roll-up, holds between two times.
+type CaptionMode struct {
+	_        struct{} `cbor:",toarray"`
+	From, To time.Duration
+	Command  byte
 }
 
 // WholeFile is the Format of subtitles whose source is itself a subtitle file.

@@ -14,7 +14,8 @@ type Styles map[string]style
 type row map[string]string
 
 const (
-	wholeLine    = "," // is no column's name
+	wholeLine    = ","  // is no column's name
+	lineNumber   = ",#" // nor is this
 	eventColumns = "layer,start,end,style,name,marginl,marginr,marginv,effect,text"
 )
 
@@ -23,7 +24,9 @@ const (
 func rows(script, kind, usual string) iter.Seq[row] {
 	return func(yield func(row) bool) {
 		columns := strings.Split(usual, ",")
+		number := 0
 		for line := range strings.Lines(script) {
+			number++
 			word, rest, _ := strings.Cut(strings.TrimSpace(line), ":")
 			word = strings.ToLower(word)
 			switch {
@@ -36,7 +39,7 @@ func rows(script, kind, usual string) iter.Seq[row] {
 				for i, cell := range strings.SplitN(rest, ",", len(columns)) {
 					r[strings.TrimSpace(columns[i])] = strings.TrimSpace(cell)
 				}
-				r[wholeLine] = line
+				r[wholeLine], r[lineNumber] = line, strconv.Itoa(number)
 				if !yield(r) {
 					return
 				}

@@ -21,6 +21,8 @@ type Track struct {
 	Pace float64
 	// Unread lists the lines whose times can't be read, and whose cues are therefore missing.
 	Unread []int
+	// TimesLike shows how such a line should give them, unless that is as in SRT.
+	TimesLike string
 	// Origin is the time at which the file says that the programme starts, or 0.
 	Origin time.Duration
 	// Notes tell an operator what was assumed or left out. Each continues a sentence that starts with the file's name.
@@ -70,17 +72,22 @@ func IsTTML(text string) bool { return strings.HasSuffix(rootOf(text), "tt") }
 
 // Parse reads a file of SRT, WebVTT, ASS, SSA, SAMI or TTML. Its content says which. A file of any other
 // kind has no tracks.
-func Parse(text string) (tracks []Track, err error) {
+func Parse(text string) ([]Track, error) { return parse(text, true) }
+
+// Parse6 is Parse for recipes up to 6, which take some mistyped times for 0, or for text.
+func Parse6(text string) ([]Track, error) { return parse(text, false) }
+
+func parse(text string, checksTimes bool) (tracks []Track, err error) {
 	tracks = make([]Track, 1)
 	switch {
 	case rootOf(text) == "sami":
-		tracks = parseSAMI(text)
+		tracks = parseSAMI(text, checksTimes)
 	case IsTTML(text):
 		tracks[0], err = ParseTTML4(text)
 	case isASS(strings.TrimSpace(assComments.ReplaceAllString(text, ""))):
-		tracks[0].Cues, err = parseASS(text)
+		tracks[0], err = parseASS(text, checksTimes)
 	default:
-		tracks[0] = parseTimed(text)
+		tracks[0] = parseTimed(text, checksTimes)
 	}
 	for i := range tracks {
 		tracks[i].Cues = Visible(tracks[i].Cues)

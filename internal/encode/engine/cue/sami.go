@@ -1,7 +1,9 @@
 package cue
 
 import (
+	"bytes"
 	"cmp"
+	"math"
 	"regexp"
 	"slices"
 	"strconv"
@@ -23,7 +25,7 @@ var (
 
 // parseSAMI gives a track for each class of paragraph, which is how SAMI keeps languages apart. A cue
 // shows until the next of its class.
-func parseSAMI(text string) (tracks []Track) {
+func parseSAMI(text string, checksTimes bool) (tracks []Track) {
 	const mostClasses = 256
 	type moment struct {
 		class int
@@ -46,7 +48,10 @@ func parseSAMI(text string) (tracks []Track) {
 		}
 		return writers[m]
 	}
+	var unread []int
+	line := 1
 	for tokens := html.NewTokenizer(strings.NewReader(text)); tokens.Next() != html.ErrorToken; {
+		line += bytes.Count(tokens.Raw(), []byte("\n"))
 		t := tokens.Token()
 		value := func(key string) string {
 			for _, a := range t.Attr {
@@ -72,6 +77,11 @@ func parseSAMI(text string) (tracks []Track) {
 		case t.Type == html.CommentToken || t.Type == html.DoctypeToken:
 		case t.Data == "style":
 			inStyle = opens
+		case t.Data == "sync" && opens && checksTimes:
+			at = samiTime(value("start"))
+			if at < 0 {
+				unread = append(unread, line)
+			}
 		case t.Data == "sync" && opens:
 			ms, _ := strconv.ParseInt(strings.TrimSuffix(value("start"), "ms"), 10, 32)
 			at = time.Duration(max(0, ms)) * time.Millisecond
@@ -92,5 +102,20 @@ func parseSAMI(text string) (tracks []Track) {
 		}
 		tracks[m.class].Cues = append(tracks[m.class].Cues, c)
 	}
+	if len(unread) == 0 {
+		return tracks
+	}
+	for i := range tracks {
+		tracks[i].Unread, tracks[i].TimesLike = unread, "Start=62500"
+	}
 	return tracks
+}
+
+// samiTime reads milliseconds. It is negative for what is no number.
+func samiTime(start string) time.Duration {
+	at, err := time.ParseDuration(strings.TrimSuffix(start, "ms") + "ms")
+	if err != nil {
+		return -1
+	}
+	return min(max(0, at), math.MaxInt32*time.Millisecond)
 }

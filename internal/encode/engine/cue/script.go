@@ -240,7 +240,7 @@ func (s *Script) join(showing map[syllable]int, typed bool) string {
 	return line.String()
 }
 
-func parseASS(text string) (cues []Cue, _ error) {
+func parseASS(text string, checksTimes bool) (t Track, _ error) {
 	s := ScriptIn(text)
 	var events []Event
 	for r := range rows(text, "dialogue", eventColumns) {
@@ -248,10 +248,16 @@ func parseASS(text string) (cues []Cue, _ error) {
 			r["text"] += " "
 		}
 		e := s.event(r["style"], r["text"])
-		e.Start, _ = looseClock(r["start"])
-		e.End, _ = looseClock(r["end"])
+		start, hasStart := looseClock(r["start"])
+		end, hasEnd := looseClock(r["end"])
+		if isTimed := hasStart && hasEnd; checksTimes && !isTimed {
+			line, _ := strconv.Atoi(r[lineNumber]) // rows wrote it
+			t.Unread, t.TimesLike = append(t.Unread, line), "0:01:02.50"
+			continue
+		}
+		e.Start, e.End = start, end
 		events = append(events, e)
 	}
-	err := s.Arrange(events, func(_ []int, group []Cue) { cues = append(cues, group...) })
-	return cues, err
+	err := s.Arrange(events, func(_ []int, group []Cue) { t.Cues = append(t.Cues, group...) })
+	return t, err
 }

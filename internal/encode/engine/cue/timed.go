@@ -1,6 +1,7 @@
 package cue
 
 import (
+	"fmt"
 	"regexp"
 	"strconv"
 	"strings"
@@ -14,20 +15,30 @@ var (
 	timing     = regexp.MustCompile(`^(-?\d[\d:,.\s-]*?)([-–—](?: ?[-–—])* ?>|→)\s*(-?\d+(?:\s*[:,.]\s*-?\d+)*)(\s.*)?$`)
 	// nearTiming is a line that was meant to give a cue's times.
 	nearTiming = regexp.MustCompile(`^\s*(\S+:\S+:\S+\s*-->|\S*\s*-->\s*\S+:\S+:)`)
+	// nearShortTiming is one whose times may lack their hours.
+	nearShortTiming = regexp.MustCompile(`^\s*(\w+:\w+[.,]\w+\s*-->|\S*\s*-->\s*\w+:\w+[.,]\w)`)
+	// joinedCounter is a cue's number on the line of its times.
+	joinedCounter = regexp.MustCompile(`^\s*\d+\s+(\d\d:\S+:\S+\s*-->)`)
 	// aside starts a block of WebVTT that is no cue.
 	aside = regexp.MustCompile(`^(NOTE|STYLE|REGION)(\s|$)`)
 )
 
 // parseTimed reads SRT and WebVTT, in both of which a line of times starts a cue.
-func parseTimed(text string) (t Track) {
+func parseTimed(text string, checksTimes bool) (t Track) {
 	lines, web := strings.Split(text, "\n"), strings.HasPrefix(text, "WEBVTT")
 	var starts []int
 	for i, line := range lines {
 		if !strings.ContainsAny(line, ">→") {
 			continue
 		}
+		if checksTimes {
+			line = joinedCounter.ReplaceAllString(line, "$1")
+		}
 		c, ok := timesIn(strings.Join(strings.Fields(line), " "))
-		if !ok && nearTiming.MatchString(line) {
+		if checksTimes && c.End < c.Start && t.Notes == nil {
+			t.Notes = []string{fmt.Sprintf("lacks any cue that ends before it starts, first on line %d", i+1)}
+		}
+		if !ok && meantAsTimes(line, checksTimes) {
 			ok, t.Unread = true, append(t.Unread, i+1)
 		}
 		if ok {
@@ -48,6 +59,13 @@ func parseTimed(text string) (t Track) {
 		t.Cues[n].Start, t.Cues[n].End = timed.Start, timed.End
 	}
 	return t
+}
+
+func meantAsTimes(line string, evenShort bool) bool {
+	if evenShort && nearShortTiming.MatchString(line) {
+		return true
+	}
+	return nearTiming.MatchString(line)
 }
 
 // timesIn reads a line of times, with the settings after them.

@@ -15,6 +15,7 @@ import (
 	"github.com/wick-cluster/wick/internal/encode/engine/cue"
 	"github.com/wick-cluster/wick/internal/encode/engine/demux"
 	"github.com/wick-cluster/wick/internal/encode/engine/libav"
+	"github.com/wick-cluster/wick/internal/encode/recipe"
 )
 
 // CEA-608 is a stream of commands that draw on a screen, two bytes at a time. FFmpeg follows them. This file
@@ -26,6 +27,8 @@ const (
 	glance = 250 * time.Millisecond
 	// timeout clears a caption that nothing else does, as television sets do.
 	timeout = 16 * time.Second
+	// mostRows and mostPairs are how far back a screen's decoder starts.
+	mostRows, mostPairs = 5, 4096
 )
 
 // The commands, which follow a first byte of 0x14 or 0x15.
@@ -39,6 +42,8 @@ type pair struct {
 	field, hi, lo byte  // without their parity
 	afterPadding  bool  // in its own packet
 }
+
+func (p pair) is(hi, lo byte) bool { return p.hi == hi && p.lo == lo }
 
 func (p pair) command() byte {
 	if p.hi&^9 == 0x14 && p.lo >= load && p.lo <= flip {
@@ -56,6 +61,8 @@ type captions struct {
 	// repeatWithin is how soon a sign must follow itself to be only a repeat. If it is 0, any that follows itself is.
 	repeatWithin time.Duration
 	others       bool // there are captions of another kind
+	whole        bool // it follows recipe.WholeCues
+	modes        []recipe.CaptionMode
 }
 
 func (d *captions) add(p *libav.Packet, place int64) {
@@ -187,12 +194,17 @@ func (d *captions) cues(part string, _ bool, take func(found)) error {
 	if d.repeatWithin > 0 {
 		pairs = keepMeantSigns(pairs, d.repeatWithin)
 	}
-	screens, err := draw(pairs)
+	if d.whole {
+		pairs = keepLateCommands(shareRows(pairs, d.firstMode(pairs)))
+	}
+	screens, err := draw(pairs, d.firstMode(pairs))
 	for i, s := range screens {
 		s.End = s.Start + timeout
 		last := s.last
-		if i+1 < len(screens) && screens[i+1].Start < s.End {
-			s.End, last = screens[i+1].Start, screens[i+1].last
+		if i+1 < len(screens) {
+			if next := screens[i+1]; d.whole || next.Start < s.End {
+				s.End, last = next.Start, next.last
+			}
 		}
 		if s.Payload == "" {
 			continue
@@ -207,18 +219,18 @@ func (d *captions) cues(part string, _ bool, take func(found)) error {
 }
 
 // draw gives the last state of the screen in each glance.
-func draw(pairs []pair) (screens []screen, _ error) {
+func draw(pairs []pair, mode byte) (screens []screen, _ error) {
 	decoder, err := libav.NewTextDecoder(closedCaptions, libav.Options{"real_time": "1", "real_time_latency_msec": "0", "data_field": "first"})
 	if err != nil {
 		return nil, err
 	}
 	defer decoder.Close()
 	send := func(hi, lo byte) (string, bool) { return decoder.Decode([]byte{0xfc, withParity(hi), withParity(lo)}) }
-	send(0x14, load) // or else what is loaded would show at once
+	send(0x14, mode) // FFmpeg starts in roll-up, where what is loaded would show at once
 	send(idleHi, idleLo)
 
-	const mostRows, mostPairs = 5, 4096 // that a screen goes back to
-	loading, rows := -1, []int(nil)     // the pairs at which the hidden caption and the rows that show were begun
+	loading, rows := -1, []int(nil) // the pairs at which the hidden caption and the rows that show were begun
+	var hidden, shown int           // and those at which the captions in the two memories were
 	for i, p := range pairs {
 		needs := i
 		switch c := p.command(); {
@@ -227,6 +239,10 @@ func draw(pairs []pair) (screens []screen, _ error) {
 			if loading >= 0 {
 				needs = loading
 			}
+			if i > 0 && pairs[i-1].is(idleHi, idleLo) { // nothing was loaded, so the caption before comes back
+				needs = hidden
+			}
+			hidden, shown = shown, needs
 			loading, rows = -1, nil
 		case c == erase:
 			rows = rows[max(0, len(rows)-1):]
@@ -274,7 +290,7 @@ func SelfTest(w io.Writer) error {
 	for i := range len(sent) / 2 {
 		pairs = append(pairs, pair{at: time.Duration(i) * glance, hi: sent[2*i], lo: sent[2*i+1]})
 	}
-	screens, err := draw(pairs)
+	screens, err := draw(pairs, load)
 	for _, s := range screens {
 		fmt.Fprintf(w, "%d %q %q\n", s.Start, s.Settings, s.Payload)
 	}

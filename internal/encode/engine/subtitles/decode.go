@@ -63,7 +63,7 @@ type decoder interface {
 func newDecoder(c *recipe.Container, track *recipe.Subtitles, rule recipe.Cues, s libav.Stream) decoder {
 	switch track.Format {
 	case closedCaptions, inVideo:
-		d := &captions{inVideo: track.Format == inVideo}
+		d := &captions{inVideo: track.Format == inVideo, whole: rule >= recipe.WholeCues, modes: track.Modes}
 		if rule >= recipe.ComposedCues {
 			d.repeatWithin = repeatWindow(track.FrameRate)
 			d.counted = c.Counted
@@ -182,7 +182,7 @@ func (d *texts) parseTTML(document []byte) ([]cue.Track, error) {
 		track, err := cue.ParseTTML4(string(document))
 		return []cue.Track{track}, err
 	}
-	return ttml.Parse(string(ttml.InUTF8(document)), d.film)
+	return composeTTML(string(ttml.InUTF8(document)), d.film, d.rule)
 }
 
 func eventsOf(cues []cue.Cue) (events []cue.Event) {

@@ -50,16 +50,44 @@ func parseAny(data []byte, film cue.Film, rule recipe.Cues) ([]cue.Track, error)
 		return nil, err
 	}
 	if composes && cue.IsTTML(text) {
-		return ttml.Parse(text, film)
+		return composeTTML(text, film, rule)
 	}
-	tracks, err := cue.Parse(text)
+	parseText := cue.Parse
+	if rule < recipe.WholeCues {
+		parseText = cue.Parse6
+	}
+	tracks, err := parseText(text)
 	if err != nil || len(tracks) > 0 {
 		return tracks, err
 	}
 	if rule >= recipe.TimedCues && strings.HasPrefix(text, "Scenarist_SCC") {
 		return scenarist(text, film, rule)
 	}
+	if rule >= recipe.WholeCues {
+		if track := cue.ParseSubViewer(text); len(track.Cues) > 0 {
+			return []cue.Track{track}, nil
+		}
+	}
 	return demuxed(text, film.FrameRate)
+}
+
+func composeTTML(text string, film cue.Film, rule recipe.Cues) ([]cue.Track, error) {
+	if rule < recipe.WholeCues {
+		return ttml.Parse6(text, film)
+	}
+	return ttml.Parse(text, film)
+}
+
+var microDVDLine = regexp.MustCompile(`^(\{(\d+|DEFAULT)\}\{\d*\}|\s*$)`)
+
+// unreadMicroDVD lists the lines that FFmpeg passes over in silence.
+func unreadMicroDVD(text string) (unread []int) {
+	for i, line := range strings.Split(text, "\n") {
+		if !microDVDLine.MatchString(line) {
+			unread = append(unread, i+1)
+		}
+	}
+	return unread
 }
 
 // nonDrop is a file of SCC whose timecode counts 30 frames to the second, of the 29.97 that there are.
@@ -95,7 +123,11 @@ func demuxed(text string, frameRate float64) ([]cue.Track, error) {
 	}
 	cues = cue.Visible(cues)
 	if len(cues) > 0 {
-		return []cue.Track{{Cues: cues}}, nil
+		track := cue.Track{Cues: cues}
+		if in.Stream(0).Codec == "microdvd" {
+			track.Unread, track.TimesLike = unreadMicroDVD(text), "{1250}{1300}"
+		}
+		return []cue.Track{track}, nil
 	}
 	if nonDrop.MatchString(text) { // FFmpeg takes its seconds for true ones
 		for i := range d.pairs {

@@ -44,7 +44,11 @@ func offsetOf(t cue.Track, film Film, forced bool) (offset time.Duration, note [
 	if t.Origin > 0 && shown(t.Origin) > 0 && shown(t.Origin) >= shown(0) {
 		return t.Origin, []string{fmt.Sprintf("is taken to count from the start of the programme that it gives, at %s", t.Origin)}
 	}
-	if !forced && opensLate(t.Cues, film, 0) {
+	// A film's only signs may well come after its first hour, so they can fit either way.
+	if others := film.othersOffset; forced && late && others >= opening(film) && shown(others) >= max(1, shown(0)) {
+		return others, []string{fmt.Sprintf("is taken to count from %s, as another file beside it does", others)}
+	}
+	if late {
 		for _, hours := range []int{1, 10} {
 			if usual := timeOf(cue.Timecode{Seconds: 3600 * hours}); shown(usual) > shown(0) {
 				return usual, []string{fmt.Sprintf("is taken to count from a timecode of %02d:00:00:00", hours)}

@@ -39,6 +39,8 @@ type candidate struct {
 type Film struct {
 	recipe.Master
 	Length time.Duration
+	// othersOffset is that of a file beside it which is not forced, if any was shifted.
+	othersOffset time.Duration
 }
 
 // MasterOf describes the video of a source.
@@ -53,16 +55,32 @@ func Plan(scan *demux.Scan, sidecars []recipe.Sidecar, rule recipe.Cues) (recipe
 	if err != nil {
 		return nil, nil, nil, err
 	}
-	for _, s := range sidecars {
-		candidates = append(candidates, beside(s, Film{MasterOf(scan), scan.Video.End - scan.Video.Start}, rule)...)
-	}
-	recipes, tracks, notes = choose(candidates)
+	film := Film{Master: MasterOf(scan), Length: scan.Video.End - scan.Video.Start}
+	recipes, tracks, notes = choose(append(candidates, allBeside(sidecars, film, rule)...))
 	return recipes, tracks, notes, nil
+}
+
+// allBeside gives the tracks of some files, in order. It reads the forced ones last, since their few
+// cues may not show where they count from.
+func allBeside(sidecars []recipe.Sidecar, film Film, rule recipe.Cues) []candidate {
+	byFile := make([][]candidate, len(sidecars))
+	for i, s := range sidecars {
+		if !label.Named(s.Remark).Forced {
+			byFile[i] = beside(s, film, rule)
+			film.othersOffset = cmp.Or(film.othersOffset, byFile[i][0].recipe.Offset)
+		}
+	}
+	for i, s := range sidecars {
+		if byFile[i] == nil {
+			byFile[i] = beside(s, film, rule)
+		}
+	}
+	return slices.Concat(byFile...)
 }
 
 // PlanFile lists the tracks of a subtitle file that is itself a source. It fails if there are none.
 func PlanFile(file recipe.Sidecar, film Film) (recipes []recipe.Subtitles, tracks []media.Track, notes []string, _ error) {
-	candidates := beside(file, film, recipe.ComposedCues)
+	candidates := beside(file, film, (&recipe.Recipe{Version: recipe.Version}).Rules().Cues)
 	recipes, tracks, notes = choose(candidates)
 	if len(tracks) == 0 {
 		return nil, nil, nil, encode.Fault("%s", candidates[0].cause)
@@ -203,7 +221,7 @@ func beside(s recipe.Sidecar, film Film, rule recipe.Cues) (candidates []candida
 		c := candidate{mention: mention, recipe: file, sum: sum(cues), flaws: slices.Concat(t.Notes, note, crowded(cues))}
 		c.recipe.Sum, c.recipe.Part, c.recipe.Offset = sum(t.Cues), t.Part, offset
 		if len(t.Unread) > 0 {
-			fault := fmt.Sprintf("the times on line %d are not like 00:01:02,500 --> 00:01:04,000", t.Unread[0])
+			fault := fmt.Sprintf("the times on line %d are not like %s", t.Unread[0], cmp.Or(t.TimesLike, "00:01:02,500 --> 00:01:04,000"))
 			c.flaws = append(c.flaws, fmt.Sprintf("lacks %d of its cues: %s", len(t.Unread), fault))
 			if len(t.Cues) == 0 {
 				c.cause = fault
@@ -211,6 +229,9 @@ func beside(s recipe.Sidecar, film Film, rule recipe.Cues) (candidates []candida
 		}
 		if c.cause == "" && !named.Forced && opensLate(t.Cues, film, offset) {
 			c.flaws = append(c.flaws, fmt.Sprintf("shows nothing in the first %s: its times must count from the title's start", opening(film).Round(time.Second)))
+		}
+		if named.Forced && slices.ContainsFunc(cues, func(c cue.Cue) bool { return c.Start >= film.Length }) {
+			c.flaws = append(c.flaws, "has cues after the film's end: its times must count from the title's start")
 		}
 		c.track = named
 		if strings.HasPrefix(t.Part, "CC") {

@@ -26,14 +26,23 @@ type sccLine struct {
 // scenarist reads a file of SCC, and gives a track for each of its channels.
 func scenarist(text string, film cue.Film, rule recipe.Cues) ([]cue.Track, error) {
 	var lines []sccLine
-	for line := range strings.Lines(text) {
-		words := append(strings.Fields(line), "")
+	var unread, garbled []int
+	for i, line := range strings.Split(text, "\n") {
+		words := strings.Fields(line)
+		if len(words) == 0 {
+			continue
+		}
 		if start, ok := cue.ParseTimecode(words[0]); ok {
 			lines = append(lines, sccLine{start, words[1:]})
+			if slices.ContainsFunc(words[1:], func(word string) bool { return !isSoundWord(word) }) {
+				garbled = append(garbled, i+1)
+			}
+		} else if slices.ContainsFunc(words, isSoundWord) {
+			unread = append(unread, i+1)
 		}
 	}
 	rate := television
-	d := &captions{}
+	d := &captions{whole: rule >= recipe.WholeCues}
 	var notes []string
 	if rule >= recipe.ComposedCues {
 		rate = sccRate(lines, film.FrameRate)
@@ -42,12 +51,22 @@ func scenarist(text string, film cue.Film, rule recipe.Cues) ([]cue.Track, error
 			notes = []string{fmt.Sprintf("is taken to count %.5g frames a second", rate)}
 		}
 	}
+	if len(garbled) > 0 {
+		notes = append(notes, fmt.Sprintf("may be garbled: line %d has a word that is not two bytes of odd parity", garbled[0]))
+	}
 	pace := d.send(lines, rate)
 	tracks, err := channels(d, pace)
 	if len(tracks) > 0 {
 		tracks[0].Notes = notes
+		tracks[0].Unread, tracks[0].TimesLike = unread, "00:01:02;15"
 	}
 	return tracks, err
+}
+
+// isSoundWord reports whether a word is two bytes in hexadecimal, each with its parity.
+func isSoundWord(word string) bool {
+	two, err := hex.DecodeString(word)
+	return err == nil && len(two) == 2 && two[0] == withParity(two[0]&0x7f) && two[1] == withParity(two[1]&0x7f)
 }
 
 // send times each pair of bytes. Each takes a frame, so a line's last comes well after its time.
@@ -70,7 +89,8 @@ func (d *captions) send(lines []sccLine, rate float64) (pace float64) {
 				continue
 			}
 			hi, lo := two[0]&0x7f, two[1]&0x7f
-			if hi|lo != 0 && two[0] == withParity(hi) && two[1] == withParity(lo) {
+			isTaken := d.whole || isSoundWord(word) // no noise gets into a file, but some programs write no parity
+			if hi|lo != 0 && isTaken {
 				d.pairs = append(d.pairs, pair{at: at, hi: hi, lo: lo})
 			}
 			at += frame

@@ -92,6 +92,9 @@ func tracksOf(scan *demux.Scan, whole candidate, d decoder, listed []recipe.Run)
 			c.runs, c.recipe.Final = nil, libav.Never
 		}
 		c.recipe.Part, c.flaws, c.sum = part, crowded(cues), sum(cues)
+		if all, ok := d.(*captions); ok && all.whole {
+			c.recipe.Modes = longModes(all.channel(part))
+		}
 		c.track = trackOf(c.stream, &c.recipe)
 		if text, ok := d.(*texts); ok && text.garbled {
 			c.flaws = append(c.flaws, "has text that is not UTF-8, which shows as \uFFFD")

@@ -40,6 +40,8 @@ type document struct {
 	styles   map[string]*node
 	initials []*node
 	images   int
+	// afterRoot is the line of the first element that follows the root's end, or 0.
+	afterRoot int
 	// programmeStart is the time expression at which EBU-TT says that the programme starts.
 	programmeStart string
 }
@@ -57,21 +59,38 @@ var contentNamespaces = []string{
 
 // treeParser reads XML as people write it by hand: with HTML's entities, a bare & or <br>, and undeclared prefixes.
 type treeParser struct {
+	input     *xml.Decoder // which knows the line
 	tokens    *xml.Decoder
 	namespace string // the root's, which differs between the drafts of TTML
 	document
 }
 
-func parseTree(text string) (*document, error) {
-	p := treeParser{tokens: xml.NewDecoder(strings.NewReader(text)), document: document{styles: map[string]*node{}}}
+func parseTree(text string, balances bool) (*document, error) {
+	input := xml.NewDecoder(strings.NewReader(text))
+	p := treeParser{input: input, tokens: input, document: document{styles: map[string]*node{}}}
 	p.tokens.Strict = false
 	p.tokens.Entity = xml.HTMLEntity
 	p.tokens.CharsetReader = func(_ string, r io.Reader) (io.Reader, error) { return r, nil } // it is UTF-8 by now
+	if balances {
+		p.tokens = xml.NewTokenDecoder(&balancer{input: input})
+	}
 	if err := p.parse(); err != nil {
-		line, _ := p.tokens.InputPos()
+		line, _ := p.input.InputPos()
 		return nil, unreadable(line, err)
 	}
+	p.afterRoot = p.nextElement()
 	return &p.document, nil
+}
+
+// nextElement gives the line of the next start tag, or 0.
+func (p *treeParser) nextElement() (line int) {
+	for token, err := p.input.RawToken(); err == nil; token, err = p.input.RawToken() {
+		if _, is := token.(xml.StartElement); is {
+			line, _ = p.input.InputPos()
+			return line
+		}
+	}
+	return 0
 }
 
 func unreadable(line int, err error) error {
@@ -101,7 +120,7 @@ func (p *treeParser) parse() error {
 
 func (p *treeParser) element(start xml.StartElement) *node {
 	n := &node{name: start.Name.Local}
-	n.line, _ = p.tokens.InputPos()
+	n.line, _ = p.input.InputPos()
 	if len(start.Attr) > 0 {
 		n.attributes = make(map[string]string, len(start.Attr))
 	}

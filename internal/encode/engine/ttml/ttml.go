@@ -26,8 +26,13 @@ import (
 var ErrImages = errors.New("it is pictures, and wick takes only text")
 
 // Parse gives a document's cues. If some of them are marked as forced, a second track has those alone.
-func Parse(text string, film cue.Film) ([]cue.Track, error) {
-	d, err := parseTree(text)
+func Parse(text string, film cue.Film) ([]cue.Track, error) { return parse(text, film, true) }
+
+// Parse6 is Parse for recipes 5 and 6, in which a stray end tag ends the document.
+func Parse6(text string, film cue.Film) ([]cue.Track, error) { return parse(text, film, false) }
+
+func parse(text string, film cue.Film, balances bool) ([]cue.Track, error) {
+	d, err := parseTree(text, balances)
 	if err != nil {
 		return nil, err
 	}
@@ -47,6 +52,9 @@ func Parse(text string, film cue.Film) ([]cue.Track, error) {
 	whole := cue.Track{Language: f.mainLanguage(), Pace: clock.pace(), Origin: clock.startOfProgramme(d), Notes: clock.notes()}
 	if d.images > 0 {
 		whole.Notes = append(whole.Notes, fmt.Sprintf("lacks %d of its cues: they are pictures", d.images))
+	}
+	if d.afterRoot > 0 {
+		whole.Notes = append(whole.Notes, fmt.Sprintf("goes on after </tt>, and is left out from line %d", d.afterRoot))
 	}
 	if f.unplaced > 0 {
 		whole.Notes = append(whole.Notes, fmt.Sprintf("has text in no region, which TTML does not show, first on line %d", f.unplaced))
