@@ -211,12 +211,17 @@ const (
 	ByChannels
 )
 
-// Peak is a track's highest bitrate as HLS reckons it, from the bytes of each segment. One of under
-// half the usual length counts with the one before.
+// CountsWithPrevious reports whether HLS reckons a segment's bitrate together with that of the one before. It does
+// so for one of under half the usual length.
+func (p *Plan) CountsWithPrevious(index uint32) bool {
+	return index > 0 && 2*p.Segment(index).Count < p.SegmentFrames
+}
+
+// Peak is a track's highest bitrate as HLS reckons it, from the bytes of each segment.
 func (p *Plan) Peak(size func(index uint32) int) (peak int) {
 	for index := range p.Segments() {
 		bytes, frames := size(index), p.Segment(index).Count
-		if index > 0 && 2*frames < p.SegmentFrames {
+		if p.CountsWithPrevious(index) {
 			bytes, frames = bytes+size(index-1), frames+p.Segment(index-1).Count
 		}
 		peak = max(peak, int(math.Ceil(float64(8*bytes)/p.Time(frames).Truncate(time.Millisecond).Seconds()*1.001)))

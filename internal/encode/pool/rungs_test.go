@@ -1,6 +1,7 @@
 package pool_test
 
 import (
+	"fmt"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -230,4 +231,51 @@ func TestTheLiteRungOfProResMayBeginOnAPictureThatItLeavesOut(t *testing.T) {
 	for i, frame := range frames {
 		require.Equal(t, 2*i, frame.Number)
 	}
+}
+
+// A part may be short because it is the title's last, or because a cue cuts a segment that has only one.
+func TestGrainInAShortPartCostsNoOtherPartItsQuality(t *testing.T) {
+	t.Parallel()
+	const limit = 300_000
+	for name, c := range map[string]struct {
+		frames     int
+		grainy     string
+		partFrames uint32
+		cues       recipe.Times
+	}{
+		"the second part of the last segment": {frames: 295, grainy: "gte(n,250)"},
+		"a short last segment":                {frames: 245, grainy: "gte(n,200)"},
+		"a last frame":                        {frames: 251, grainy: "gte(n,250)"},
+		"a last segment of one part":          {frames: 260, grainy: "gte(n,200)", partFrames: 100},
+		"a segment before a cue":              {frames: 400, grainy: "between(n,100,159)", partFrames: 100, cues: "6.4s"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			e := newEncoder(t)
+			source := videotest.Make(t, "a.mp4", "-c:v libx264 -preset ultrafast -crf 18 -g 50",
+				fmt.Sprintf("testsrc2=size=426x240:rate=25,trim=end_frame=%d,noise=alls=60:allf=t:enable='%s'", c.frames, c.grainy))
+			for rungs, most := range map[string]int{"240:300k": limit, "240": 3 * media.R240.Bitrate()} {
+				options := recipe.Options{Profile: profile.Profile{Rungs: rungs}, PartFrames: c.partFrames, Preparation: recipe.Preparation{Cues: c.cues}}
+				plan, _, err := e.ProbeWith(t.Context(), source, options)
+				require.NoError(t, err)
+				variant, err := e.Variant(&plan, media.R240)
+				require.NoError(t, err)
+				assert.LessOrEqual(t, variant.Bandwidth, most, rungs)
+				track(t, e, &plan, media.R240, 0)
+				opening := segment(t, e, &plan, media.Key{Rendition: media.R240})
+				assert.Greater(t, 8*len(opening)/4, limit/2, "the bitrate of the first segment of %s", rungs)
+			}
+		})
+	}
+}
+
+func TestACapThatCannotBeMetIsRefusedWithOneThatCan(t *testing.T) {
+	t.Parallel()
+	e := newEncoder(t)
+	source := videotest.Make(t, "a.mp4", h264, picture("426:240", "60", 2))
+	_, _, err := e.ProbeWith(t.Context(), source, recipe.Options{Profile: profile.Profile{Rungs: "144:40k"}})
+	require.ErrorIs(t, err, encode.ErrSource)
+	_, needed, found := strings.Cut(err.Error(), "it needs ")
+	require.True(t, found, err)
+	probeLadder(t, e, source, "144:"+needed)
 }

@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/wick-cluster/wick/internal/encode"
 	"github.com/wick-cluster/wick/internal/encode/engine/demux"
 	"github.com/wick-cluster/wick/internal/encode/engine/video"
 	"github.com/wick-cluster/wick/internal/encode/fmp4"
@@ -53,7 +54,6 @@ func planRungs(scan *demux.Scan, plan *media.Plan, r *recipe.Recipe, f *film, la
 	t.settle(s.even, best, t.all)
 	t.keepOrder(s.even, best)
 	measured := t.findScenes(s)
-	t.encode(s.short, t.all)
 	if t.err != nil {
 		return nil, t.err
 	}
@@ -62,6 +62,9 @@ func planRungs(scan *demux.Scan, plan *media.Plan, r *recipe.Recipe, f *film, la
 		t.declare(rendition, s, measured)
 		if i > 0 { // players tell variants apart by their peaks
 			r.Rungs[i].Peak = max(r.Rungs[i].Peak, r.Rungs[i-1].Peak+1000)
+		}
+		if limit := ladder[i].MaxBitrate; limit > 0 && r.Rungs[i].Peak > limit {
+			return nil, encode.Fault("its rung %s can't keep to its cap at any quality: it needs %dk", ladder[i], r.Rungs[i].Peak/990+1)
 		}
 	}
 	return prices(scan, plan, r, f, ladder), nil
@@ -253,12 +256,13 @@ func (t *trial) declare(r media.Rendition, s samples, measured []media.Span) {
 	size := func(index uint32) (bytes int) {
 		key := media.Key{Rendition: r, Index: index}
 		for n := range plan.Parts(key) {
-			if span := plan.Part(key, n); t.recipe.Video.Steered && !slices.Contains(s.short, span) {
-				bytes += rung.Budget * int(span.Count)
-			} else if span.Count >= plan.PartFrames {
-				bytes += min(t.bytes(span, r), rung.Budget*int(span.Count))
-			} else {
+			switch span := plan.Part(key, n); {
+			case video.IsShortEnding(plan, span):
 				bytes += t.bytes(span, r)
+			case t.recipe.Video.Steered:
+				bytes += rung.Budget * int(span.Count)
+			default:
+				bytes += min(t.bytes(span, r), rung.Budget*int(span.Count))
 			}
 		}
 		return bytes + t.boxes(r, plan.Segment(index).Count)

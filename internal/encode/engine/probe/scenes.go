@@ -4,6 +4,7 @@ package probe
 
 import (
 	"slices"
+	"time"
 
 	"github.com/wick-cluster/wick/internal/encode/engine/video"
 	"github.com/wick-cluster/wick/internal/encode/recipe"
@@ -19,9 +20,9 @@ type limits [media.MaxRungs]float64
 // findScenes lists the title's hard scenes in the recipe, and gives the parts that it has encoded.
 // Beyond the samples, each hard part leads to those beside it, and to the heaviest that is left.
 func (t *trial) findScenes(s samples) (measured []media.Span) {
-	var limit limits
+	var uncapped limits
 	for _, r := range t.all {
-		limit[r] = min(2*max(t.ceiling(r), t.typical(s.even, r)), t.allowed(r)) / 8 / t.plan.FrameRate()
+		uncapped[r] = t.perFrame(2 * max(t.ceiling(r), t.typical(s.even, r)))
 	}
 	left, queue := s.byWeight(), slices.Concat(s.even, s.heavy)
 	var lightest hardPart
@@ -32,7 +33,7 @@ func (t *trial) findScenes(s samples) (measured []media.Span) {
 			continue
 		}
 		measured, left = append(measured, span), slices.DeleteFunc(left, func(p media.Span) bool { return p == span })
-		part, hard := t.tame(span, limit)
+		part, hard := t.tame(span, t.limitsOf(span, uncapped))
 		if !hard {
 			continue
 		}
@@ -46,10 +47,53 @@ func (t *trial) findScenes(s samples) (measured []media.Span) {
 			queue = append(queue, left[next])
 		}
 	}
+	for _, span := range s.short {
+		t.tame(span, t.limitsOf(span, uncapped))
+	}
 	if len(t.recipe.Scenes) >= maxHard && !s.blind {
 		t.infer(lightest, left, s.weights)
 	}
 	return measured
+}
+
+// perFrame turns a bitrate into bytes a frame.
+func (t *trial) perFrame(bitrate float64) float64 { return bitrate / 8 / t.plan.FrameRate() }
+
+// limitsOf gives a part's limits, from those that a whole part would have if no rung had a cap.
+func (t *trial) limitsOf(span media.Span, uncapped limits) (limit limits) {
+	// A short ending has fewer frames to share the cost of its keyframe, so it counts as a little longer than it is.
+	counted := float64(span.Count) + (float64(t.plan.PartFrames)-float64(span.Count))/4
+	if span.First == 0 {
+		counted = float64(t.plan.PartFrames)
+	}
+	for _, r := range t.all {
+		if video.IsShortEnding(t.plan, span) {
+			limit[r] = min(uncapped[r]*counted, t.roomForEnding(span, r)) / float64(span.Count)
+		} else {
+			limit[r] = min(uncapped[r], t.perFrame(t.allowed(r)))
+		}
+	}
+	return limit
+}
+
+// lentToEnding is the largest share of a cap that other parts give up, to make room for a short ending's keyframe.
+const lentToEnding = 0.1
+
+// roomForEnding is the most bytes that a rung's cap leaves for a short ending. Its bitrate is reckoned over its
+// segment, and over the one before too if that is short: see media.Plan.Peak.
+func (t *trial) roomForEnding(ending media.Span, r media.Rendition) float64 {
+	last := t.plan.Segments() - 1
+	frames := t.plan.Segment(last).Count
+	boxes := t.boxes(r, frames)
+	if t.plan.CountsWithPrevious(last) {
+		previous := t.plan.Segment(last - 1).Count
+		frames, boxes = frames+previous, boxes+t.boxes(r, previous)
+	}
+	const rounding = 0.995
+	whole := rounding * t.maxPeak(r) / 8 * t.plan.Time(frames).Truncate(time.Millisecond).Seconds()
+	others := float64(frames - ending.Count)
+	lent := min(lentToEnding*others, float64(t.plan.PartFrames-ending.Count))
+	return max(1, (whole-float64(boxes))*(float64(ending.Count)+lent)/float64(frames))
 }
 
 // hardPart is what was learnt of one.
@@ -74,7 +118,7 @@ func (t *trial) tame(span media.Span, limit limits) (part hardPart, hard bool) {
 			}
 		}
 	}
-	if slices.Max(part.over[:]) <= 1 || span.Count < t.plan.PartFrames {
+	if slices.Max(part.over[:]) <= 1 {
 		return part, false
 	}
 	if first <= 3 { // the pictures just after a fine keyframe are small in any scene

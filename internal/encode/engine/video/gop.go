@@ -63,10 +63,15 @@ func newGOP(j *Job, p Part) *gop {
 	return &gop{job: j, span: p.Span, rendition: p.Rendition, rung: &j.Recipe.Rungs[p.Rendition], quantizers: Quantizers(j.Recipe, p)}
 }
 
-// budget is the most bytes that the GOP may have, or 0 for any. A title's last part may be too short
-// to make up for its keyframe, so the import measures that one, and it has no budget.
+// IsShortEnding reports whether a part is a title's last, and shorter than the others. It may be too short to make up
+// for its keyframe, so it has no budget. The import encodes it instead, and so knows its size.
+func IsShortEnding(plan *media.Plan, part media.Span) bool {
+	return part.First+part.Count == plan.Frames && part.Count < plan.PartFrames
+}
+
+// budget is the most bytes that the GOP may have, or 0 for any.
 func (g *gop) budget() int {
-	if plan, span := g.job.Plan, g.span; span.First+span.Count == plan.Frames && span.Count < plan.PartFrames {
+	if IsShortEnding(g.job.Plan, g.span) {
 		return 0
 	}
 	return g.rung.Budget * int(g.span.Count)
