@@ -3,12 +3,15 @@ package pool_test
 import (
 	"bytes"
 	"fmt"
+	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/wick-cluster/wick/internal/encode/recipe"
 	"github.com/wick-cluster/wick/internal/encode/videotest"
 	"github.com/wick-cluster/wick/internal/known"
 	"github.com/wick-cluster/wick/internal/media"
@@ -21,9 +24,9 @@ func moments(name, rate string, count int) string {
 }
 
 // movesOf counts the moments that a title shows. It fails if the bar ever skips a place or goes back, except between scenes.
-func movesOf(t *testing.T, path string, scenes int) (moves int) {
+func movesOf(t *testing.T, path string, scenes, first int) (moves int) {
 	rows := videotest.FFmpeg(t, "-i", path, "-vf", "crop=iw:16:0:256,scale=22:1:flags=area", "-fps_mode", "passthrough", "-pix_fmt", "gray", "-f", "rawvideo", "-")
-	last, jumps := -1, 0
+	last, jumps := first-1, 0
 	for row := range slices.Chunk(rows, 22) {
 		place := slices.Index(row, slices.Max(row))
 		if place != last {
@@ -70,7 +73,7 @@ func TestNoSceneLosesItsMotionToTheCadenceOfTheRest(t *testing.T) {
 			plan := probeAllRungs(t, e, videotest.Make(t, "a.mkv", c.options, c.graph))
 			require.InDelta(t, c.rate, plan.FrameRate(), 0.01)
 			path, _ := track(t, e, plan, media.R360, 0)
-			assert.InDelta(t, c.moments, movesOf(t, path, 3), 3)
+			assert.InDelta(t, c.moments, movesOf(t, path, 3, 0), 3)
 		})
 	}
 }
@@ -115,7 +118,7 @@ func TestFilmWhoseFieldsAreShiftedIsShownWithoutCombs(t *testing.T) {
 			for row := range slices.Chunk(rows, 22) {
 				require.Greater(t, slices.Max(row), byte(200))
 			}
-			assert.InDelta(t, 25, movesOf(t, path, 1), 1)
+			assert.InDelta(t, 25, movesOf(t, path, 1, 0), 1)
 		})
 	}
 }
@@ -138,7 +141,7 @@ func TestAMomentOfVideoInSoftTelecineKeepsItsFields(t *testing.T) {
 	plan := probeAllRungs(t, e, remuxed(text("c.m2v", string(slices.Concat(film, video, film))), "-fflags +genpts", "d.ts", "")(t))
 	require.InDelta(t, 59.94, plan.FrameRate(), 0.01)
 	path, _ := track(t, e, plan, media.R360, 0)
-	assert.InDelta(t, 198, movesOf(t, path, 3), 3)
+	assert.InDelta(t, 198, movesOf(t, path, 3, 0), 3)
 }
 
 func TestAnInterlacedClipInProgressiveH264KeepsItsFields(t *testing.T) {
@@ -147,7 +150,7 @@ func TestAnInterlacedClipInProgressiveH264KeepsItsFields(t *testing.T) {
 	plan := probeAllRungs(t, e, endingIn(fields+"-top 1", "50", ",tinterlace=interleave_top")(t))
 	require.InDelta(t, 50, plan.FrameRate(), 0)
 	path, _ := track(t, e, plan, media.R360, plan.Segments()-1)
-	assert.InDelta(t, 24, movesOf(t, path, 2), 1)
+	assert.InDelta(t, 24, movesOf(t, path, 2, 0), 1)
 }
 
 func TestAShortSceneOfUnmarkedVideoKeepsItsFields(t *testing.T) {
@@ -175,4 +178,23 @@ func TestAShortSceneOfUnmarkedVideoIsFoundAmongHeavierScenes(t *testing.T) {
 	t.Parallel()
 	plan := probeAllRungs(t, newEncoder(t), longWithUnmarkedVideo(t, ",noise=alls=30:allf=t"))
 	known.Bug(t, func(t require.TestingT) { assert.InDelta(t, 50, plan.FrameRate(), 0) })
+}
+
+func TestTelecineKeepsEveryFrameWhereverItsTitleStarts(t *testing.T) {
+	t.Parallel()
+	const frames, frameTime = 144, 1001 * time.Second / 24000
+	e := newEncoder(t)
+	film := videotest.Make(t, "a.mkv", "-r 30000/1001 "+broadcastVideo+"-g 15 "+fields+"-top 1", moments("a", "24000/1001", frames)+",telecine")
+	shown := func(source string, start time.Duration) int {
+		plan, _ := probePrepared(t, e, source, recipe.Preparation{Start: start})
+		require.InDelta(t, 23.976, plan.FrameRate(), 0.01)
+		path, _ := track(t, e, plan, media.R360, 0)
+		return movesOf(t, path, 1, int(start.Round(frameTime)/frameTime))
+	}
+	for skipped := 9; skipped <= 11; skipped++ {
+		assert.Equal(t, frames-skipped, shown(film, time.Duration(skipped)*frameTime), "with %d frames trimmed off", skipped)
+	}
+	led := filepath.Join(t.TempDir(), "led.mkv")
+	videotest.FFmpeg(t, "-itsoffset", "0.25", "-i", film, "-f", "lavfi", "-i", audio(48000, 6), "-c:v", "copy", "-c:a", "flac", led)
+	assert.Equal(t, frames, shown(led, 0), "with audio that begins six frames early")
 }

@@ -216,7 +216,7 @@ func TestSlowFieldsOfHEVCAreKnownByTheirShape(t *testing.T) {
 	plan := probe(t, e, videotest.Make(t, "a.mp4", x265+":interlace=tff", moments("a", "25", 50)+",tinterlace=interleave_top,separatefields,setsar=12/11"))
 	path, _ := track(t, e, plan, media.R360, 0)
 	assert.Equal(t, 288, videotest.Watch(t, path).Height)
-	assert.InDelta(t, 50, movesOf(t, path, 1), 1)
+	assert.InDelta(t, 50, movesOf(t, path, 1, 0), 1)
 }
 
 func TestASingleFieldKeepsItsFramesShape(t *testing.T) {

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wick-cluster/wick/internal/encode"
+	"github.com/wick-cluster/wick/internal/encode/cenc"
 	"github.com/wick-cluster/wick/internal/encode/pool"
 	"github.com/wick-cluster/wick/internal/encode/profile"
 	"github.com/wick-cluster/wick/internal/encode/recipe"
@@ -95,6 +96,7 @@ func TestASourceThatPlayersCouldNotSwitchToIsEncoded(t *testing.T) {
 		"open GOPs":     {options: "-x264-params open-gop=1", why: "has none at 4s"},
 		"a lost frame":  {options: "-fps_mode passthrough", filters: ",select='not(eq(n,100))'", why: "has none at 8s"},
 		"ten bits":      {options: "-pix_fmt yuv420p10le", why: "8-bit"},
+		"monochrome":    {options: "-pix_fmt gray -color_range tv", why: "4:2:0"},
 		"wide pixels":   {filters: ",setsar=4/3", why: "stretched"},
 		"HDR":           {options: "-color_trc smpte2084", why: "colours"},
 		"coded fields":  {options: "-flags +ildct", why: "interlaced"},
@@ -218,19 +220,50 @@ func TestTheLiteRungKeepsTheLoopFilterOfASourceThatWouldDrift(t *testing.T) {
 	assert.False(t, goesUnfiltered("-qp 48 -deblock 6:6"))
 }
 
-func TestTheLiteRungOfProResMayBeginOnAPictureThatItLeavesOut(t *testing.T) {
+func TestTheLiteRungOpensWithTheTitlesFirstPicture(t *testing.T) {
+	t.Parallel()
+	for name, options := range map[string]string{"prores.mov": "-c:v prores_aw -profile:v 0", "h264.ts": fixedGOPs + "-bf 1"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			e := newEncoder(t)
+			source := videotest.Make(t, name, options, picture("1920:1080", "25", 47))
+			trimmed := recipe.Options{Profile: profile.Profile{Rungs: "1080"}, Preparation: recipe.Preparation{Start: time.Second / 25}}
+			plan, _, err := e.ProbeWith(t.Context(), source, trimmed)
+			require.NoError(t, err)
+			path, _ := track(t, e, &plan, media.RLite, 0)
+			frames := videotest.Watch(t, path).Frames
+			require.Len(t, frames, 23)
+			for i, frame := range frames {
+				require.Equal(t, max(1, 2*i), frame.Number, "it leaves out the other odd pictures")
+			}
+		})
+	}
+}
+
+func TestTheLiteRungShowsEverySlide(t *testing.T) {
 	t.Parallel()
 	e := newEncoder(t)
-	source := videotest.Make(t, "a.mov", "-c:v prores_aw -profile:v 0", picture("1920:1080", "25", 102))
-	options := recipe.Options{Profile: profile.Profile{Rungs: "720"}, Preparation: recipe.Preparation{Start: time.Second / 25}}
-	plan, _, err := e.ProbeWith(t.Context(), source, options)
-	require.NoError(t, err)
-	path, _ := track(t, e, &plan, media.RLite, 0)
-	frames := videotest.Watch(t, path).Frames
-	require.Len(t, frames, 51)
-	for i, frame := range frames {
-		require.Equal(t, 2*i, frame.Number)
+	const slides = ",select='lt(n,25)+not(mod(n,25))'" // a second of motion, and then a picture a second
+	plan, _ := probeLadder(t, e, videotest.Make(t, "a.mkv", fixedGOPs+"-fps_mode passthrough", picture("1920:1080", "25", 176)+slides), "1080")
+	path, _ := track(t, e, plan, media.RLite, 0)
+	for _, frame := range videotest.Watch(t, path).Frames {
+		if frame.At >= 1 {
+			require.Equal(t, 25*int(frame.At), frame.Number, "at %g s", frame.At)
+		}
 	}
+}
+
+func TestACopiedRungDeclaresWhatItSends(t *testing.T) {
+	t.Parallel()
+	e := newEncoder(t)
+	const filled = "-slices 8 -b:v 2M -maxrate 2M -bufsize 2M -qmin 22 -x264-params nal-hrd=cbr"
+	plan, _ := probeLadder(t, e, videotest.Make(t, "a.mkv", fixedGOPs+filled, "testsrc2=size=320x180:rate=24:duration=4"), "source")
+	variant, err := e.Variant(plan, media.RSource)
+	require.NoError(t, err)
+	_, sent := track(t, e, plan, media.RSource, 0)
+	assert.InEpsilon(t, sent, variant.AverageBandwidth, 0.05)
+	furtherSlices := cenc.CENC.Overhead(24, 8) - cenc.CENC.Overhead(24, 1)
+	assert.GreaterOrEqual(t, variant.Bandwidth, int(sent)+8*furtherSlices, "the peak leaves room for encryption")
 }
 
 // A part may be short because it is the title's last, or because a cue cuts a segment that has only one.
@@ -278,4 +311,24 @@ func TestACapThatCannotBeMetIsRefusedWithOneThatCan(t *testing.T) {
 	_, needed, found := strings.Cut(err.Error(), "it needs ")
 	require.True(t, found, err)
 	probeLadder(t, e, source, "144:"+needed)
+}
+
+// Both the lite rung and a seek pass over B-pictures.
+func TestAMatrixThatABPictureLoadsHoldsForLaterPictures(t *testing.T) {
+	t.Parallel()
+	const startCode = "\x00\x00\x01"
+	stream := videotest.Make(t, "a.m2v", "-c:v mpeg2video -g 250 -bf 2 -q:v 4 -sc_threshold 1000000000", "testsrc2=size=160x90:rate=25:duration=5")
+	pictures := strings.SplitAfter(string(contents(t, stream)), startCode+"\x00")
+	// The extension loads only the matrix for predicted blocks, with 16 + 8 in each place. It precedes the first slice.
+	matrix := startCode + "\xb5\x34" + strings.Repeat("\x60", 64)
+	const firstB = 3
+	pictures[firstB] = strings.Replace(pictures[firstB], startCode+"\x01", matrix+startCode+"\x01", 1)
+	source := filepath.Join(t.TempDir(), "a.ts")
+	videotest.FFmpeg(t, "-fflags", "+genpts", "-r", "25", "-i", written(t, "b.m2v", []byte(strings.Join(pictures, ""))), "-c", "copy", source)
+
+	e := newEncoder(t)
+	plan, second := probe(t, e, source), media.Key{Rendition: media.R360, Index: 1}
+	videotest.Together(t, e, plan, encode.Pace{Width: 1}, media.Key{Rendition: media.R360})
+	playingOn := videotest.Together(t, e, plan, encode.Pace{Width: 1}, second)[0]
+	assert.Equal(t, media.Sum(playingOn), media.Sum(segment(t, newEncoder(t), plan, second)))
 }

@@ -51,6 +51,10 @@ type Recipe struct {
 	Master  Master  `cbor:"40,keyasint,omitzero"`
 }
 
+// SinceFirstPicture is how long after its master's first picture a title starts. A trim adds to it, and audio that
+// begins before the video makes it negative.
+func (r *Recipe) SinceFirstPicture() time.Duration { return r.Origin - (r.Video.First - r.Video.Lag) }
+
 // Encode is the stored form.
 func (r *Recipe) Encode() ([]byte, error) {
 	stored := *r

@@ -9,6 +9,8 @@ type Rules struct {
 	Ending   Ending
 	// Declared says that a sidecar may give its own language. Otherwise only its name does.
 	Declared bool
+	// KeepsMatrices says that a picture of MPEG-2 which loads a quantizer matrix always goes to the decoder.
+	KeepsMatrices bool
 }
 
 // rules has a row for each version. None may change once it is released.
@@ -18,7 +20,7 @@ var rules = [Version + 1]Rules{
 	4: {Decoding: Wary, Cues: TimedCues, Ending: Flush, Declared: true},
 	5: {Decoding: Wary, Scaler: OwnScaler, Cues: ComposedCues, Ending: Flush, Declared: true},
 	6: {Decoding: Wary, Scaler: OwnScaler, Cues: ComposedCues, Ending: Flush, Declared: true},
-	7: {Decoding: Wary, Scaler: OwnScaler, Cues: WholeCues, Ending: Flush, Declared: true},
+	7: {Decoding: Wary, Scaler: OwnScaler, Cues: WholeCues, Ending: Flush, Declared: true, KeepsMatrices: true},
 }
 
 // Rules gives those of the recipe's version.

@@ -27,6 +27,8 @@ type Method struct {
 	Every int `cbor:"1,keyasint,omitempty"`
 	// Sparse shows only those of the source's pictures that others refer to, so that the rest need no decoding.
 	Sparse bool `cbor:"2,keyasint,omitempty"`
+	// Kept has the times of further pictures that a Sparse rung shows.
+	Kept Times `cbor:"23,keyasint,omitempty"`
 	// Copied takes the source's coded pictures as they are.
 	Copied bool `cbor:"3,keyasint,omitempty"`
 	// References, if set, is how many earlier pictures each may be predicted from, in place of the tuning's number.

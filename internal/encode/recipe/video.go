@@ -15,6 +15,8 @@ type Video struct {
 	Every int `cbor:"7,keyasint,omitempty"`
 
 	Scan Scan `cbor:"8,keyasint,omitempty"`
+	// FilmBefore is how many frames before the title's first the cycles of a Telecine are counted from.
+	FilmBefore int `cbor:"70,keyasint,omitempty"`
 	// Order overrules the pictures' own marks of interlacing, where those were found to be wrong.
 	Order FieldOrder `cbor:"9,keyasint,omitempty"`
 

@@ -44,6 +44,8 @@ type Decoder struct {
 	container *recipe.Container
 	p         *recipe.Video
 
+	keepsMatrices bool // see recipe.Rules
+
 	file    *demux.File
 	decoder *libav.Decoder
 	codec   string
@@ -61,7 +63,8 @@ type Decoder struct {
 	beyond   int           // the packets after that which were sent
 	cutShort bool          // the decoder was then told that the stream has ended
 
-	shortcuts recipe.Method // only what bears on decoding
+	shortcuts recipe.Method   // only what bears on decoding
+	keptTimes []time.Duration // the list of shortcuts.Kept
 	thorough  bool
 	disposed  []time.Duration // pictures that a sparse decoder is to drop as they come out
 
@@ -82,7 +85,10 @@ type Decoder struct {
 
 // New returns a decoder. It reads nothing yet.
 func New(source demux.Source, r *recipe.Recipe) *Decoder {
-	return &Decoder{source: source, container: &r.Container, p: &r.Video, until: libav.Never, damageSigns: damageSigns{wary: r.Rules().Decoding == recipe.Wary}}
+	return &Decoder{
+		source: source, container: &r.Container, p: &r.Video, until: libav.Never,
+		keepsMatrices: r.Rules().KeepsMatrices, damageSigns: damageSigns{wary: r.Rules().Decoding == recipe.Wary},
+	}
 }
 
 // Close frees the codec and the demuxer. The Decoder can be cued again afterwards.
@@ -328,7 +334,7 @@ func (r *Decoder) send() error {
 	if r.withholds(p) {
 		return nil
 	}
-	if hurry && demux.Disposable(r.codec, p.Data()) {
+	if hurry && r.isDisposable(p) {
 		return nil
 	}
 	if r.until != libav.Never && p.DTS > r.until && !r.thorough {

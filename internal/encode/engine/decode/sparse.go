@@ -4,6 +4,7 @@ package decode
 
 import (
 	"slices"
+	"time"
 
 	"github.com/wick-cluster/wick/internal/encode/engine/demux"
 	"github.com/wick-cluster/wick/internal/encode/engine/libav"
@@ -20,17 +21,17 @@ import (
 func (r *Decoder) DecodeFor(method recipe.Method) {
 	shortcuts := recipe.Method{Sparse: method.Sparse, Unfiltered: method.Unfiltered}
 	if method.Sparse {
-		shortcuts.Every = method.Every
+		shortcuts.Every, shortcuts.Kept = method.Every, method.Kept
 	}
 	if shortcuts != r.shortcuts {
 		r.Stop()
 	}
-	r.shortcuts = shortcuts
+	r.shortcuts, r.keptTimes = shortcuts, shortcuts.Kept.List()
 }
 
 // withholds reports whether the decoder is not to get a packet.
 func (r *Decoder) withholds(p *libav.Packet) bool {
-	if !r.shortcuts.Sparse || !r.canDoWithout(p) {
+	if !r.shortcuts.Sparse || !r.canDoWithout(p) || r.isKept(p) {
 		return false
 	}
 	if r.thorough {
@@ -41,9 +42,21 @@ func (r *Decoder) withholds(p *libav.Packet) bool {
 	return true
 }
 
+func (r *Decoder) isKept(p *libav.Packet) bool {
+	return slices.ContainsFunc(r.keptTimes, func(at time.Duration) bool { return (p.PTS - at).Abs() < time.Millisecond })
+}
+
+// isDisposable reports whether the other pictures are the same if the decoder never gets a packet.
+func (r *Decoder) isDisposable(p *libav.Packet) bool {
+	if r.keepsMatrices {
+		return demux.Disposable(r.codec, p.Data())
+	}
+	return demux.Unreferenced(r.codec, p.Data())
+}
+
 func (r *Decoder) canDoWithout(p *libav.Packet) bool {
 	if !IsIntraOnly(r.codec) {
-		return demux.Disposable(r.codec, p.Data())
+		return r.isDisposable(p)
 	}
 	number := int((p.PTS - r.p.First).Round(r.p.Step) / r.p.Step)
 	return number%max(1, r.shortcuts.Every) != 0

@@ -28,19 +28,22 @@ func avcKind(unit []byte) byte {
 // AVC is what a scan learns of a stream of H.264, to tell whether its pictures can be served as they are.
 type AVC struct {
 	SPS, PPS [][]byte // each different one, up to two
-	// Progressive and StatesMatrix are of its first SPS.
-	Progressive, StatesMatrix bool
+	// Progressive, Monochrome and StatesMatrix are of its first SPS.
+	Progressive, Monochrome, StatesMatrix bool
+	MostSlices                            int // in any one picture
 	// Irregular says that some packet is damaged, hidden by an edit list, untimed, or not exactly one picture.
 	Irregular bool
 }
 
 // noteAVC reads a packet of H.264, and reports whether it is an IDR picture. An index can't tell that: containers
-// also call the first picture of an open GOP a keyframe.
-func (t *Track) noteAVC(in *libav.Input, p *libav.Packet) (isIDR bool) {
+// also call the first picture of an open GOP a keyframe. The size is that of the packet's Slices.
+func (t *Track) noteAVC(in *libav.Input, p *libav.Packet) (isIDR bool, size int32) {
 	avc := &t.AVC
 	if t.Opening == nil && p.Key {
 		onlyFrames, _ := in.SyntaxElement(p, "frame_mbs_only_flag")
 		avc.Progressive = onlyFrames == 1
+		chroma, statesChroma := in.SyntaxElement(p, "chroma_format_idc")
+		avc.Monochrome = statesChroma && chroma == 0
 		matrix, _ := in.SyntaxElement(p, "matrix_coefficients")
 		avc.StatesMatrix = matrix != 0 && matrix != 2
 		avc.noteSets(setsOfHeader(t.Extradata))
@@ -48,10 +51,16 @@ func (t *Track) noteAVC(in *libav.Input, p *libav.Packet) (isIDR bool) {
 	units := unitsOf(p.Data())
 	avc.noteSets(units)
 	avc.noteSets(setsOfHeader(p.NewHeader()))
-	pictures := 0
+	pictures, sliceCount := 0, 0
 	for _, unit := range units {
+		if !isAVCSlice(unit) {
+			continue
+		}
+		const lengthBytes = 4
+		size += lengthBytes + int32(len(withoutPadding(unit)))
+		sliceCount++
 		const startsPicture = 0x80 // first_mb_in_slice is 0
-		if isAVCSlice(unit) && len(unit) > 1 && unit[1]&startsPicture != 0 {
+		if len(unit) > 1 && unit[1]&startsPicture != 0 {
 			pictures++
 		}
 		isIDR = isIDR || avcKind(unit) == avcIDR
@@ -59,7 +68,8 @@ func (t *Track) noteAVC(in *libav.Input, p *libav.Packet) (isIDR bool) {
 	if pictures != 1 || p.Hidden || in.Flaws() > 0 || p.PTS == libav.Never {
 		avc.Irregular = true
 	}
-	return isIDR
+	avc.MostSlices = max(avc.MostSlices, sliceCount)
+	return isIDR, size
 }
 
 func isAVCSlice(unit []byte) bool { return avcKind(unit) == avcSlice || avcKind(unit) == avcIDR }
@@ -128,6 +138,26 @@ func Slices(packet []byte) (picture []byte, isIDR bool) {
 
 // Disposable reports whether a decoder that never gets a packet gives the same for all others.
 func Disposable(codec string, packet []byte) bool {
+	if !Unreferenced(codec, packet) {
+		return false
+	}
+	return codec != "mpeg2video" || !loadsMatrix(packet)
+}
+
+// loadsMatrix reports whether a picture of MPEG-2 has a quantizer matrix, which holds for later pictures too.
+func loadsMatrix(packet []byte) bool {
+	const extension, ofMatrix = "\x00\x00\x01\xb5", 3
+	for found := true; found; {
+		_, packet, found = bytes.Cut(packet, []byte(extension))
+		if len(packet) > 0 && packet[0]>>4 == ofMatrix {
+			return true
+		}
+	}
+	return false
+}
+
+// Unreferenced reports whether no picture is predicted from a packet's.
+func Unreferenced(codec string, packet []byte) bool {
 	switch codec {
 	case "h264":
 		return disposableUnits(packet, avcRole)

@@ -89,8 +89,9 @@ type Picture struct {
 	Size     int
 	Key      bool
 	IDR      bool // in H.264, nothing after it refers to anything before it
-	// Disposable says that no picture refers to it.
+	// Disposable says that no other picture needs it.
 	Disposable bool
+	SliceBytes int32 // in H.264, its size without filler and other asides
 }
 
 // Examine reads every packet of a source, picks its film, and makes an index if the container has none.
@@ -208,7 +209,11 @@ func (s *Scan) grow(in *libav.Input) {
 }
 
 func (s *Scan) add(in *libav.Input, t *Track, p *libav.Packet) {
-	isIDR := t.Codec == "h264" && t.noteAVC(in, p)
+	var isIDR bool
+	var sliceBytes int32
+	if t.Codec == "h264" {
+		isIDR, sliceBytes = t.noteAVC(in, p)
+	}
 	if t.Codec == "aac" {
 		t.noteAAC(p)
 	}
@@ -275,7 +280,7 @@ func (s *Scan) add(in *libav.Input, t *Track, p *libav.Packet) {
 	if s.format == program && t.guessed == len(t.Pictures) && timeIsGuessed {
 		t.guessed++
 	}
-	t.Pictures = append(t.Pictures, Picture{p.PTS, p.DTS, len(p.Data()), p.Key, isIDR, Disposable(t.Codec, p.Data())})
+	t.Pictures = append(t.Pictures, Picture{p.PTS, p.DTS, len(p.Data()), p.Key, isIDR, Disposable(t.Codec, p.Data()), sliceBytes})
 	if t.lastKey != libav.Never {
 		t.GOP = max(t.GOP, at-t.lastKey)
 	}

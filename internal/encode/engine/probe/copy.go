@@ -38,11 +38,14 @@ func copiedRung(t *demux.Track, plan *media.Plan, r *recipe.Recipe, f *film) (re
 		own := picturesOf(pictures, plan.Segment(index))
 		sizes[index] = fmp4.Overhead(len(own))
 		for _, picture := range own {
-			const growth = 64 // a length takes a byte more than a start code, in each slice
-			sizes[index] += picture.Size + growth
+			sizes[index] += int(picture.SliceBytes)
 		}
 	}
-	peak := plan.Peak(func(index uint32) int { return sizes[index] })
+	// The title may be protected later. Encryption lists each slice, and playlists then allow for only one a picture.
+	const listedSlice = 6 // bytes
+	peak := plan.Peak(func(index uint32) int {
+		return sizes[index] + listedSlice*t.AVC.MostSlices*int(plan.Segment(index).Count)
+	})
 	return recipe.Rung{
 		Width: t.Width, Height: t.Height, SPS: t.AVC.SPS[0], PPS: t.AVC.PPS[0], Method: recipe.Method{Copied: true},
 		Peak: peak, Average: min(peak, int(float64(8*sum(sizes))/plan.Length().Seconds())),
@@ -57,7 +60,7 @@ func checkPlayable(t *demux.Track, p *recipe.Video, f *film) error {
 		return fmt.Errorf("it is %s, and not H.264", t.Codec)
 	case len(avc.SPS) != 1 || len(avc.PPS) != 1:
 		return errors.New("it has more than one set of codec settings")
-	case t.Format != libav.YUV420 || f.look.FullRange || !isUsualProfile(avc.SPS[0]):
+	case t.Format != libav.YUV420 || avc.Monochrome || f.look.FullRange || !isUsualProfile(avc.SPS[0]):
 		return errors.New("it is not 8-bit 4:2:0 of limited range, in the Baseline, Main or High profile")
 	case !avc.Progressive || p.Scan != recipe.FramePerPicture:
 		return errors.New("it is interlaced")

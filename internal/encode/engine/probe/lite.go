@@ -3,7 +3,10 @@
 package probe
 
 import (
+	"cmp"
 	"math"
+	"slices"
+	"sort"
 	"time"
 
 	"github.com/wick-cluster/wick/internal/encode/engine/decode"
@@ -26,6 +29,8 @@ const (
 	liteShare = 0.85
 	// loopFilterShare is by what to divide the time of a decode, to get that of its loop filter.
 	loopFilterShare = 6
+	// maxOmission is for how long the rung may go on showing a picture in place of those that it leaves out.
+	maxOmission = 450 * time.Millisecond
 )
 
 // addLite adds the rung if it is cheap enough.
@@ -40,11 +45,17 @@ func (v *videoStream) addLite() (err error) {
 	decodeCost := p.Decode
 	// A picture can be left out only if each has a time of its own, and none is woven with its neighbours.
 	if p.Clock == recipe.Stamped && p.Scan == recipe.FramePerPicture && p.Fields == recipe.Together {
-		decodeCost = decodeTime(v.scan.Video, p, v.film, func(coded demux.Picture) bool { return !coded.Disposable })
+		shown := slices.SortedFunc(slices.Values(v.scan.Video.Pictures), func(a, b demux.Picture) int { return cmp.Compare(a.PTS, b.PTS) })
+		if v.longestOmission(shown) <= maxOmission {
+			decodeCost = decodeTime(v.scan.Video, p, v.film, func(coded demux.Picture) bool { return !coded.Disposable })
+		}
 		if decode.IsIntraOnly(v.scan.Video.Codec) && p.Regular && p.GOP < 2*p.Step {
 			decodeCost /= time.Duration(lite.Stride())
 		}
 		lite.Method.Sparse = decodeCost < p.Decode
+		if lite.Method.Sparse {
+			lite.Method.Kept = v.openingPictures(shown)
+		}
 		lite.Method.Unfiltered = v.driftsLittle(lite)
 		if lite.Method.Unfiltered {
 			decodeCost -= decodeCost / loopFilterShare
@@ -71,4 +82,32 @@ func (v *videoStream) addLite() (err error) {
 	}
 	v.add(lite, media.Track{Rendition: media.RLite, Price: price, Standby: true})
 	return nil
+}
+
+// longestOmission is the longest time for which the source shows only disposable pictures. It takes all of them in the
+// order of showing. At a variable frame rate, a single one may be a whole slide of a talk.
+func (v *videoStream) longestOmission(shown []demux.Picture) (longest time.Duration) {
+	nextNeeded := v.film.end
+	for _, picture := range slices.Backward(shown) {
+		if !picture.Disposable {
+			nextNeeded = picture.PTS
+		} else if picture.PTS >= v.recipe.Video.First {
+			longest = max(longest, nextNeeded-picture.PTS)
+		}
+	}
+	return longest
+}
+
+// openingPictures gives the times of the pictures that are due at the title's start and at its cues. If one were left
+// out, the picture in its place would be one that was trimmed off, or one from before the break.
+func (v *videoStream) openingPictures(shown []demux.Picture) recipe.Times {
+	var times []time.Duration
+	job := video.Job{Plan: v.plan, Recipe: v.recipe}
+	for _, frame := range append([]uint32{0}, v.plan.Cues...) {
+		due := sort.Search(len(shown), func(i int) bool { return shown[i].PTS > job.Due(int(frame)) }) - 1
+		if due > 0 {
+			times = append(times, shown[due].PTS)
+		}
+	}
+	return recipe.NewTimes(times)
 }

@@ -9,9 +9,7 @@
 //  2. It decodes a few pictures at each of several points, called glimpses, to learn the video's shape, colours
 //     and interlacing (study.go).
 //  3. It decides which audio and subtitle tracks the title has, and where its segments begin.
-//  4. It encodes samples, to find the finest quantizer at which each rung keeps to its bitrate (trial.go,
-//
-// rungs.go).
+//  4. It encodes samples, to find the finest quantizer at which each rung keeps to its bitrate (rungs.go).
 //  5. It estimates the CPU time of each rung, which the scheduler calls its price (price.go).
 package probe
 
@@ -28,6 +26,7 @@ import (
 	"github.com/wick-cluster/wick/internal/encode/engine/demux"
 	"github.com/wick-cluster/wick/internal/encode/engine/libav"
 	"github.com/wick-cluster/wick/internal/encode/engine/subtitles"
+	"github.com/wick-cluster/wick/internal/encode/engine/video"
 	"github.com/wick-cluster/wick/internal/encode/layout"
 	"github.com/wick-cluster/wick/internal/encode/recipe"
 	"github.com/wick-cluster/wick/internal/media"
@@ -81,6 +80,9 @@ func Plan(source demux.Source, sidecars []recipe.Sidecar, options recipe.Options
 	}
 	if err := placeCues(plan, r, film); err != nil {
 		return nil, nil, err
+	}
+	if r.Video.Scan == recipe.Telecine {
+		r.Video.FilmBefore = video.FilmBefore(int(math.Round(r.SinceFirstPicture().Seconds() * plan.FrameRate())))
 	}
 
 	// To find a stream's cues can take a second reading of the file, which runs beside the sample encodes.

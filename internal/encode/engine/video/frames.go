@@ -20,7 +20,7 @@ func (j *Job) frames(r *decode.Decoder, mode decode.Mode, span media.Span, show 
 		return j.filmFrames(r, mode, span, show)
 	}
 	first, end := int(span.First), int(span.First+span.Count)
-	if err := j.cue(r, mode, decode.Window{From: j.due(first), To: j.due(end)}); err != nil {
+	if err := j.cue(r, mode, decode.Window{From: j.Due(first), To: j.Due(end)}); err != nil {
 		return err
 	}
 	d := deinterlacer{p: p, threads: j.threads().filter}
@@ -28,13 +28,13 @@ func (j *Job) frames(r *decode.Decoder, mode decode.Mode, span media.Span, show 
 	defer d.matcher.close()
 	var shown *libav.Frame
 	for n := first; n < end; n++ {
-		previous, current, next, err := j.at(r, j.due(n))
+		previous, current, next, err := j.at(r, j.Due(n))
 		if err != nil {
 			return err
 		}
 		v := &view{current.Frame, LookOf(current.Frame, p)}
 		if interlaced, _ := fieldsOf(current.Frame, p); interlaced {
-			second := showsFields(p) && j.due(n)-current.At >= j.Plan.Time(1)
+			second := showsFields(p) && j.Due(n)-current.At >= j.Plan.Time(1)
 			v.Frame, err = d.whole(previous, current, next, second)
 			if err != nil {
 				return err

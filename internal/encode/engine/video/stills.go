@@ -51,12 +51,12 @@ func Stills(r *decode.Decoder, j Job, wanted *wire.Stills) (samples []fmp4.Sampl
 func (j *Job) still(r *decode.Decoder, f *fitter, frame uint32, exact bool) (*libav.Frame, error) {
 	mode := decode.Mode{Threads: j.threads().decoder}
 	if !exact {
-		keyframe, err := r.KeyframeBy(j.due(int(frame)) - j.Recipe.Video.Lag)
+		keyframe, err := r.KeyframeBy(j.Due(int(frame)) - j.Recipe.Video.Lag)
 		if err != nil {
 			return nil, err
 		}
 		shown := keyframe + j.Recipe.Video.Lag
-		frame = uint32(sort.Search(int(frame), func(n int) bool { return j.due(n) >= shown }))
+		frame = uint32(sort.Search(int(frame), func(n int) bool { return j.Due(n) >= shown }))
 	}
 	r.Stop()
 	picture, err := j.fitFrame(r, mode, f, frame)

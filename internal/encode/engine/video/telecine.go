@@ -16,19 +16,31 @@ import (
 // Telecine spreads so many frames of film over so many pictures.
 const filmCycle, videoCycle = 4, 5
 
+// FilmBefore gives recipe.Video.FilmBefore for a title that starts so many frames after its source's first picture,
+// which may be fewer than none. Cycles must be counted from that picture, or from whole cycles before it. Counted from
+// any other frame, they would fall due near the pictures' own times, where rounding takes some twice and others never.
+func FilmBefore(frames int) int {
+	if frames >= 0 {
+		return frames
+	}
+	return (frames%filmCycle + filmCycle) % filmCycle
+}
+
 // filmFrames is frames for a source that went through telecine. It pairs each field with its own,
 // and drops the one picture in five that then repeats another.
 //
-// The fives are counted from the title's start, and the filters first see the five before the
+// The fives are counted from one point for the whole title, and the filters first see the five before the
 // span's, so every part comes to the same choices as a run through the whole title would.
 func (j *Job) filmFrames(r *decode.Decoder, mode decode.Mode, span media.Span, show func(*view) bool) error {
 	p := &j.Recipe.Video
-	first, end := int(span.First), int(span.First+span.Count)
+	origin := j.Recipe.Origin - j.Plan.Time(uint32(p.FilmBefore))
+	first := p.FilmBefore + int(span.First)
+	end := first + int(span.Count)
 	cycle := max(0, first/filmCycle-1)
 	due := func(picture int) time.Duration {
-		return j.Recipe.Origin + p.Lag + j.Plan.Time(uint32(2*picture+1))*filmCycle/videoCycle/2 - nudge
+		return origin + p.Lag + j.Plan.Time(uint32(2*picture+1))*filmCycle/videoCycle/2 - nudge
 	}
-	if err := r.Cue(decode.Window{From: due(cycle * videoCycle), To: j.due(end + filmCycle)}, mode); err != nil {
+	if err := r.Cue(decode.Window{From: due(cycle * videoCycle), To: j.Due(end - p.FilmBefore + filmCycle)}, mode); err != nil {
 		return err
 	}
 	var graph *libav.Graph

@@ -58,7 +58,7 @@ func Encode(r *decode.Decoder, j Job) ([][]fmp4.Sample, error) {
 	}
 	mode := decode.Mode{Threads: j.threads().decoder, Hurried: j.threads().leadIn}
 	if j.stopsAtItsEnd() {
-		defer r.EndAfter(j.due(int(j.end())))()
+		defer r.EndAfter(j.Due(int(j.end())))()
 	}
 	for pending := slices.Clone(gops); len(pending) > 0; {
 		err := j.try(r, mode, pending)
@@ -136,9 +136,9 @@ func (j *Job) try(r *decode.Decoder, mode decode.Mode, gops []*gop) (err error) 
 	return err
 }
 
-// due is the time on the pictures' clock by which one must come to be shown in a frame. It lies
+// Due is the time on the pictures' clock by which one must come to be shown in a frame. It lies
 // between pictures, so that rounded times make no difference.
-func (j *Job) due(frame int) time.Duration {
+func (j *Job) Due(frame int) time.Duration {
 	p := &j.Recipe.Video
 	return j.Recipe.Origin + p.Lag + j.Plan.Time(uint32(frame)) + j.Plan.Time(1)/2/time.Duration(max(1, p.Every)) - nudge
 }
