@@ -19,8 +19,8 @@ import (
 // attachDubs adds the tracks of a film's companion files of audio to its plan, and names those that it leaves out.
 // A fault that may pass fails the import.
 func (e *Encoder) attachDubs(ctx context.Context, group *child.Group, film *media.Plan, files []recipe.Sidecar) (notes []string, _ error) {
-	isAudio := func(t media.Track) bool { return t.Rendition.Kind() == media.Audio }
-	wasMute := !slices.ContainsFunc(film.Tracks(), isAudio)
+	wasMute := recipe.LacksProgramme(film)
+	var names []media.Track
 	if len(files) > media.MaxTracks {
 		notes = append(notes, fmt.Sprintf("Audio files from %s on are left out: wick looks at %d at most.", files[media.MaxTracks], media.MaxTracks))
 		files = files[:media.MaxTracks]
@@ -44,16 +44,10 @@ func (e *Encoder) attachDubs(ctx context.Context, group *child.Group, film *medi
 			notes = append(notes, leftOut("Audio", []recipe.Sidecar{file}, err.Error())...)
 			continue
 		}
+		names = append(names, label.NamedAudio(file.Remark))
 		notes = append(append(notes, fmt.Sprintf("Took the audio file %s.", file)), said...)
 	}
-	if first := slices.IndexFunc(film.Listed, isAudio); wasMute && first >= 0 {
-		main := film.Listed[first]
-		for i, t := range film.Listed { // its stereo, and any 5.1
-			if isAudio(t) && t.File == main.File && t.Name == main.Name {
-				film.Listed[i].Default = true
-			}
-		}
-	}
+	chooseDefaultAudio(film, names)
 	return notes, nil
 }
 
@@ -67,7 +61,7 @@ var (
 
 // whyNoDub gives the cause, if a file's name does not make it a whole soundtrack of the film.
 func whyNoDub(file recipe.Sidecar, all []recipe.Sidecar, filmIsMute bool) string {
-	named := label.Named(file.Remark)
+	named := label.NamedAudio(file.Remark)
 	hasChannels := slices.ContainsFunc(all, func(other recipe.Sidecar) bool { return surelyChannel.MatchString(other.Remark) })
 	switch {
 	case surelyChannel.MatchString(file.Remark), hasChannels && maybeChannel.MatchString(file.Remark):

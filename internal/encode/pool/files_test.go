@@ -46,6 +46,7 @@ func TestAudioOfAnyFormatIsInStepAndTheSameFromAnyPoint(t *testing.T) {
 		"a.opus": {"", 48_000, 0}, "a.ogg": {"", 44_100, 0}, "a.thd": {"-strict -2", 48_000, 0},
 		"a.aac": {"", 44_100, 1024}, "a.ac3": {"", 44_100, 256}, "a.eac3": {"", 48_000, 256}, "a.dts": {"-strict -2", 48_000, 512},
 		"b.dts": {"-strict -2", 44_100, 512}, "b.thd": {"-strict -2", 44_100, 0},
+		"ima.wav": {"-c:a adpcm_ima_wav", 48_000, 0}, "ms.wav": {"-c:a adpcm_ms", 44_100, 0}, "ima.aiff": {"-c:a adpcm_ima_qt", 44_100, 0},
 		"a.ts": {"-c:a ac3", 48_000, 256}, "b.m4a": {"-movflags frag_keyframe+delay_moov -frag_duration 2000000", 48_000, 0},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -166,3 +166,23 @@ func TestEachTrackComesToItsLoudnessWithoutClipping(t *testing.T) {
 		})
 	}
 }
+
+func TestAC3OfAProgramStreamLosesNoFrame(t *testing.T) {
+	t.Parallel()
+	for _, bitrate := range []string{"192k", "448k"} {
+		t.Run(bitrate, func(t *testing.T) {
+			t.Parallel()
+			e := newEncoder(t)
+			source := videotest.Make(t, "a.vob", "-c:v mpeg2video -c:a ac3 -b:a "+bitrate,
+				picture("96:48", "25", 900), "anoisesrc=d=36:r=48000:seed=1,pan=5.1(side)|FL=c0|SL=c0")
+			plan, _ := probePrepared(t, e, source, recipe.Preparation{})
+			path, _ := track(t, e, plan, media.Audio.Track(2), 0)
+			frames := func(path string) []byte {
+				return videotest.FFmpeg(t, "-i", path, "-vn", "-c", "copy", "-bsf:a", "setts=N*2880", "-f", "ac3", "-")
+			}
+			const ends = 4096
+			own := frames(source)
+			assert.True(t, bytes.Contains(frames(path), own[ends:len(own)-ends]))
+		})
+	}
+}

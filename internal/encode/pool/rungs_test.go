@@ -321,14 +321,13 @@ func TestAMatrixThatABPictureLoadsHoldsForLaterPictures(t *testing.T) {
 	pictures := strings.SplitAfter(string(contents(t, stream)), startCode+"\x00")
 	// The extension loads only the matrix for predicted blocks, with 16 + 8 in each place. It precedes the first slice.
 	matrix := startCode + "\xb5\x34" + strings.Repeat("\x60", 64)
-	const firstB = 3
-	pictures[firstB] = strings.Replace(pictures[firstB], startCode+"\x01", matrix+startCode+"\x01", 1)
-	source := filepath.Join(t.TempDir(), "a.ts")
-	videotest.FFmpeg(t, "-fflags", "+genpts", "-r", "25", "-i", written(t, "b.m2v", []byte(strings.Join(pictures, ""))), "-c", "copy", source)
-
-	e := newEncoder(t)
-	plan, second := probe(t, e, source), media.Key{Rendition: media.R360, Index: 1}
-	videotest.Together(t, e, plan, encode.Pace{Width: 1}, media.Key{Rendition: media.R360})
-	playingOn := videotest.Together(t, e, plan, encode.Pace{Width: 1}, second)[0]
-	assert.Equal(t, media.Sum(playingOn), media.Sum(segment(t, newEncoder(t), plan, second)))
+	afterSeek := func(loader int) string {
+		edited := slices.Clone(pictures)
+		edited[loader] = strings.Replace(edited[loader], startCode+"\x01", matrix+startCode+"\x01", 1)
+		source := filepath.Join(t.TempDir(), "a.ts")
+		videotest.FFmpeg(t, "-fflags", "+genpts", "-r", "25", "-i", written(t, "b.m2v", []byte(strings.Join(edited, ""))), "-c", "copy", source)
+		return media.Sum(segment(t, newEncoder(t), probe(t, newEncoder(t), source), media.Key{Rendition: media.R360, Index: 1})).String()
+	}
+	const firstB, nextP = 3, 5
+	assert.Equal(t, afterSeek(nextP), afterSeek(firstB))
 }

@@ -2,6 +2,7 @@ package recipe
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -25,10 +26,29 @@ type Audio struct {
 	ChosenBitrate int `cbor:"4,keyasint,omitempty"`
 	// Gain, if set, multiplies every sample.
 	Gain float32 `cbor:"5,keyasint,omitempty"`
+	// Ceiling, if set, is where the limiter holds samples after that gain. It is lower than usual, since AAC overshoots.
+	Ceiling float32 `cbor:"8,keyasint,omitempty"`
+	// Lacking says that the track is silent, or only a part of the programme. Any whole one is a better default.
+	Lacking bool `cbor:"9,keyasint,omitempty"`
 	// Dolby is set if the one feed is passed through as it is.
 	Dolby *Dolby `cbor:"6,keyasint,omitempty"`
 	// Copied is set if the one feed's own frames of AAC are served. They are these of the title's.
 	Copied *FrameRange `cbor:"7,keyasint,omitempty"`
+}
+
+// IsWholeProgramme reports whether one of a plan's tracks is audio that is fit to play unasked.
+func IsWholeProgramme(plan *media.Plan, track media.Track) bool {
+	isForAll := track.Role == media.Main || track.Role == media.Dub
+	if track.Rendition.Kind() != media.Audio || !isForAll {
+		return false
+	}
+	r, n, err := OfTrack(plan.OfFile(track.File), track.Rendition)
+	return err != nil || !r.AudioTracks[n].Lacking // only a recipe can say otherwise
+}
+
+// LacksProgramme reports whether a plan has no such track.
+func LacksProgramme(plan *media.Plan) bool {
+	return !slices.ContainsFunc(plan.Tracks(), func(t media.Track) bool { return IsWholeProgramme(plan, t) })
 }
 
 // FrameRange is the frames from First up to, but not including, End.

@@ -27,11 +27,20 @@ type Container struct {
 	Repeated bool `cbor:"9,keyasint,omitempty"`
 	// Cut, if set, overrules the times of the file's first pictures.
 	MidPictureStart *MidPictureStart `cbor:"10,keyasint,omitempty"`
+	// Blocks, if set, overrules the times of a WAV's packets, and its demuxer's seeks.
+	Blocks *Blocks `cbor:"70,keyasint,omitempty"`
 	// Scanned says that the import saw every packet. Releases up to 0.4 did not record whether they had.
 	Scanned bool `cbor:"50,keyasint,omitempty"`
 
 	// Trimmed is that of the subtitles for which the source is being opened.
 	Trimmed bool `cbor:"-"`
+}
+
+// Blocks describes a file whose packets all have the same size and length, but for the last.
+type Blocks struct {
+	_            struct{} `cbor:",toarray"`
+	First, Bytes int64    // the first one's position, and the size of each
+	Length       time.Duration
 }
 
 // MaxPauses bounds a container's pauses to about 2.5 KB.

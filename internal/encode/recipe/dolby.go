@@ -12,6 +12,8 @@ type Dolby struct {
 	Channels int    `cbor:"3,keyasint"`
 	// Frames can't be cut, so the nth starts at the title's sample Phase + n × DolbyFrame.
 	Phase int64 `cbor:"4,keyasint,omitempty"`
+	// Crowded says that some frames have the time of the next, which the demuxer of program streams may give them.
+	Crowded bool `cbor:"6,keyasint,omitempty"`
 	// Silence is the frame that stands in wherever the source has none.
 	Silence []byte `cbor:"5,keyasint"`
 }

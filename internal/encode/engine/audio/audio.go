@@ -101,7 +101,7 @@ func render(files *demux.Files, c *recipe.Container, track *recipe.Audio, w wind
 		folded = folded || r.channels > len(mixed)
 	}
 	if track.Gain != 0 {
-		amplify(mixed, track.Gain)
+		amplify(mixed, track)
 	} else if folded {
 		limit(mixed, ceiling)
 	}

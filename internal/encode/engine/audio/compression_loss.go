@@ -14,33 +14,41 @@ import (
 
 // compressionLoss is the loudness, in LU, that AAC takes from a track. At low bitrates it drops the
 // treble, which the standard weighs most. Some segments, spread over the title, stand for all.
-func compressionLoss(files *demux.Files, plan *media.Plan, r *recipe.Recipe, track *recipe.Audio) (float64, error) {
+// It takes the whole track's loudness, and also gives the highest sample that a decoder makes of those segments.
+func compressionLoss(files *demux.Files, plan *media.Plan, r *recipe.Recipe, track *recipe.Audio, whole float64) (loss float64, peak float32, _ error) {
 	samples := min(8, plan.Segments())
 	before, after := newLoudnessMeter(track.Channels()), newLoudnessMeter(track.Channels())
 	for i := range samples {
 		first, count := recipe.AudioFrames(plan, (2*i+1)*plan.Segments()/(2*samples))
 		mixed, _, err := render(files, &r.Container, track, windowOf(r, first, count))
 		if err != nil {
-			return 0, err
+			return 0, 0, err
 		}
 		dither(mixed, first-spareFrames)
 		packets, err := compress(mixed, track.Bitrate())
 		if err != nil {
-			return 0, err
+			return 0, 0, err
 		}
 		heard, err := decompress(packets, len(mixed))
 		if err != nil {
-			return 0, err
+			return 0, 0, err
 		}
 		before.add(samplesOf(mixed, spareFrames, count))
-		after.add(samplesOf(heard, primingFrame+spareFrames, count))
+		heard = samplesOf(heard, primingFrame+spareFrames, count)
+		after.add(heard)
+		for _, channel := range heard {
+			peak = max(peak, peakOf(channel))
+		}
 	}
-	loss := before.integrated() - after.integrated()
+	loss = before.integrated() - after.integrated()
 	if math.IsNaN(loss) || math.IsInf(loss, 0) { // the samples are silent
-		return 0, nil
+		return 0, peak, nil
 	}
-	const most = 6 // more says only that the samples have little but hiss
-	return min(loss, most), nil
+	const farQuieter, most = 6, 6
+	if before.integrated() < whole-farQuieter { // a greater loss says only that the samples have little but hiss
+		loss = min(loss, most)
+	}
+	return loss, peak, nil
 }
 
 // samplesOf gives the samples of some AAC frames.

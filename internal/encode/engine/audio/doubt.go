@@ -14,11 +14,26 @@ import (
 // tracks, the default track has music and effects, and nobody speaks. No measure can always tell the two
 // apart, so a source is refused where that may have happened, until its row gives the layout.
 
+// Advice tells an operator how to say what a file's channels are.
+type Advice struct{ ifRefused, ifWrong string }
+
+// A row's layout is its master's alone, so the channels of a dub must be labelled in its file.
+var (
+	ForMaster = Advice{
+		ifRefused: `give them in the column "layout", such as "5.1 stereo", "5.1(film)" or "stereo stereo stereo"`,
+		ifWrong:   `say so in the column "layout", and import it with --replace.`,
+	}
+	ForDub = Advice{
+		ifRefused: `label them. For L, C, R, Ls, Rs and LFE, use ffmpeg -i FILE -af "channelmap=0|2|1|5|3|4:5.1" NEW.flac`,
+		ifWrong:   `save the audio again as one stream with labelled channels, such as FLAC.`,
+	}
+)
+
 // The places in 5.1, and how many channels it has.
 const centrePlace, bassPlace, surroundChannels = 2, 3, 6
 
 // checkGuesses refuses mixes whose first was made by a guess that may have cost it its dialogue.
-func checkGuesses(mixes []mix) error {
+func checkGuesses(mixes []mix, advice string) error {
 	row := unlabelled(mixes)
 	channels := len(row.contents())
 	if channels <= bassPlace {
@@ -30,8 +45,8 @@ func checkGuesses(mixes []mix) error {
 	if !row.inFilmOrder() && !mayLackSpeech {
 		return nil
 	}
-	return encode.Fault(`nothing says what the %d channels from sound %s on are, and a wrong guess would lose the dialogue: `+
-		`give them in the column "layout", such as "5.1 stereo", "5.1(film)" or "stereo stereo stereo"`, channels, label.Mention(&row[0].Stream))
+	return encode.Fault(`nothing says what the %d channels from sound %s on are, and a wrong guess would lose the dialogue: %s`,
+		channels, label.Mention(&row[0].Stream), advice)
 }
 
 // mayHaveCentre reports whether the third of four or more channels may be the centre of the first two.

@@ -97,7 +97,7 @@ func sameLanguage(a, b string) bool {
 }
 
 // splitDual makes two mixes of each that is one stream with two programmes.
-func splitDual(mixes []mix) (all []mix, notes []string) {
+func splitDual(mixes []mix, advice string) (all []mix, notes []string) {
 	for _, m := range mixes {
 		s := m[0]
 		languages := s.languages()
@@ -120,7 +120,7 @@ func splitDual(mixes []mix) (all []mix, notes []string) {
 			all = append(all, mix{&programme})
 		}
 		notes = append(notes, fmt.Sprintf(`Sound %s holds two programmes, one in each channel, so each is a track. `+
-			`If it is stereo after all, say so in the column "layout".`, label.Mention(&s.Stream)))
+			`If it is stereo after all, %s`, label.Mention(&s.Stream), advice))
 	}
 	return all, notes
 }

@@ -291,7 +291,7 @@ func namesChannel(word string) bool {
 
 // mixName gives a title's words, but for numbers and the names of channels.
 func mixName(title string) string {
-	title = aside.ReplaceAllString(title, " aside ") // the letters of M&E are no numbers
+	title = label.Partial.ReplaceAllString(title, " aside ") // the letters of M&E are no numbers
 	words := strings.FieldsFunc(strings.ToLower(title), func(c rune) bool { return !unicode.IsLetter(c) })
 	return strings.Join(slices.DeleteFunc(words, namesChannel), " ")
 }
@@ -362,8 +362,7 @@ func (m mix) sounds5point1(after mix) bool {
 }
 
 // choices names the streams that were grouped by a guess, since nothing in the file tells.
-func choices(mixes []mix) (notes []string) {
-	const advice = `say so in the column "layout", and import it with --replace.`
+func choices(mixes []mix, advice string) (notes []string) {
 	for pairs := 0; len(mixes) > 0; {
 		first, count := mixes[0][0], 0
 		for _, m := range mixes {
@@ -379,11 +378,11 @@ func choices(mixes []mix) (notes []string) {
 		switch m := mixes[0]; {
 		case count >= 3 && len(first.names) == 2:
 			notes = append(notes, fmt.Sprintf("The %d stereo streams from sound %s on are each a track. If they are the pairs of one surround mix, "+
-				"the first lacks its speech: "+advice, count, from))
+				"the first lacks its speech: %s", count, from, advice))
 		case count >= 2 && first.plain() && first.sideless():
-			notes = append(notes, fmt.Sprintf("The %d mono streams from sound %s on are each a track. If they are the channels of one mix, "+advice, count, from))
+			notes = append(notes, fmt.Sprintf("The %d mono streams from sound %s on are each a track. If they are the channels of one mix, %s", count, from, advice))
 		case len(m) == 2 && first.titled && len(mixes) > 1 && len(mixes[1]) == 1 && mixes[1][0].lone() && mixes[1][0].alike(first):
-			notes = append(notes, fmt.Sprintf("Sound %s is a track of its own. If it is the centre of the left and right before it, "+advice, label.Mention(&mixes[1][0].Stream)))
+			notes = append(notes, fmt.Sprintf("Sound %s is a track of its own. If it is the centre of the left and right before it, %s", label.Mention(&mixes[1][0].Stream), advice))
 		case len(m) > 1 && labelledPieces(m) < len(m):
 			channels := len(m.contents())
 			notes = append(notes, fmt.Sprintf("The %d channels from sound %s on are taken for one mix%s.", channels, from, map[int]string{2: " of stereo", 6: " of 5.1"}[channels]))

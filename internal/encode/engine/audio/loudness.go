@@ -3,9 +3,11 @@
 package audio
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 
+	"github.com/wick-cluster/wick/internal/encode"
 	"github.com/wick-cluster/wick/internal/encode/engine/demux"
 	"github.com/wick-cluster/wick/internal/encode/engine/libav"
 	"github.com/wick-cluster/wick/internal/encode/recipe"
@@ -19,59 +21,93 @@ import (
 const (
 	// gainedCeiling is -3 dB. That leaves room for the peaks between samples, and for those that AAC adds.
 	gainedCeiling = 0.7
-	maxDecibels   = 40
+	// heardCeiling is -1 dB. If AAC takes a track's peaks past it, the track's own ceiling is lowered.
+	heardCeiling = 0.89
+	maxDecibels  = 40
 )
 
-// SetLoudness gives each of a recipe's tracks the gain that brings it to a target in LUFS.
+// SetLoudness gives each of a recipe's tracks the gain that brings it to a target in LUFS. It refuses a target
+// that the limiter keeps a track from.
 func SetLoudness(source demux.Source, plan *media.Plan, r *recipe.Recipe, target float64) (notes []string, _ error) {
-	const nearEnough, tries = 0.15, 4
+	const tolerance = 1 // LU, as in EBU R 128
 	defer libav.Portable()()
 	files := &demux.Files{Source: source}
 	defer files.Close()
 	for n := range r.AudioTracks {
 		track := &r.AudioTracks[n]
-		track.Gain = 1
-		original, peak, err := loudnessOf(files, plan, r, track)
+		original, reached, err := setGain(files, plan, r, track, target)
 		if err != nil {
 			return nil, err
 		}
-		if math.IsInf(original, -1) { // it is silent
+		note := fmt.Sprintf("Its audio of %d channels goes from %.1f to %.1f LUFS.", track.Channels(), original, reached)
+		switch {
+		case math.IsInf(original, -1): // it is silent
 			continue
+		case math.Abs(target-reached) <= tolerance:
+		case original+maxDecibels < target:
+			note += fmt.Sprintf(" It misses the target, since no track gains more than %d dB.", maxDecibels)
+		default:
+			return nil, encode.Fault("its audio of %d channels can't have a loudness of %g LUFS without clipping: ask for %g or less",
+				track.Channels(), target, math.Floor(reached))
 		}
-		loss, err := compressionLoss(files, plan, r, track)
-		if err != nil {
-			return nil, err
-		}
-		reached, decibels := original-loss, 0.0
-		for try := range tries {
-			if try > 0 && math.Abs(target-reached) <= nearEnough {
-				break
-			}
-			// Rounding keeps the last bits of one machine's arithmetic out of the track's name.
-			decibels = min(maxDecibels, math.Round(10*(decibels+target-reached))/10)
-			track.Gain = float32(math.Round(1e4*math.Pow(10, decibels/20)) / 1e4)
-			reached = original + decibels
-			if peak*max(1, track.Gain) > 0.99*gainedCeiling { // with the limiter at work, only a measurement can tell
-				reached, _, err = loudnessOf(files, plan, r, track)
-				if err != nil {
-					return nil, err
-				}
-			}
-			reached -= loss
-		}
-		notes = append(notes, fmt.Sprintf("Its audio of %d channels goes from %.1f to %.1f LUFS.", track.Channels(), original, reached))
+		notes = append(notes, note)
 	}
 	return notes, nil
 }
 
-// amplify applies a track's gain.
-func amplify(p pcm, gain float32) {
-	for _, channel := range p {
-		for i := range channel {
-			channel[i] *= gain
+// setGain brings a track as near to a target as it can. It gives the loudness before, and that which a listener then gets.
+func setGain(files *demux.Files, plan *media.Plan, r *recipe.Recipe, track *recipe.Audio, target float64) (original, reached float64, _ error) {
+	const nearEnough, tries = 0.15, 8
+	track.Gain = 1
+	original, peak, err := loudnessOf(files, plan, r, track)
+	if err != nil || math.IsInf(original, -1) {
+		return original, original, err
+	}
+	reached = original
+	decibels, yield := 0.0, 1.0 // the yield is the loudness that a decibel adds, of which the limiter takes a part
+	for try := range tries {
+		before, decibelsBefore := reached, decibels
+		// Rounding keeps the last bits of one machine's arithmetic out of the track's name.
+		decibels = min(maxDecibels, math.Round(10*(decibels+(target-reached)/yield))/10)
+		track.Gain = float32(math.Round(1e4*math.Pow(10, decibels/20)) / 1e4)
+		reached = original + decibels
+		if peak*max(1, track.Gain) > 0.99*ceilingOf(track) { // with the limiter at work, only a measurement can tell
+			reached, _, err = loudnessOf(files, plan, r, track)
+			if err != nil {
+				return 0, 0, err
+			}
+		}
+		loss, heardPeak, err := compressionLoss(files, plan, r, track, reached)
+		if err != nil {
+			return 0, 0, err
+		}
+		reached -= loss
+		if heardPeak > heardCeiling && try < tries-2 {
+			track.Ceiling = float32(math.Floor(float64(95*ceilingOf(track)*heardCeiling/heardPeak)) / 100)
+			continue
+		}
+		isAtMost := decibels == maxDecibels && reached < target
+		if isAtMost || math.Abs(target-reached) <= nearEnough {
+			break
+		}
+		yield = 1
+		if step := decibels - decibelsBefore; try > 0 && math.Abs(step) >= 1 {
+			yield = min(1, max(0.2, (reached-before)/step))
 		}
 	}
-	limit(p, gainedCeiling)
+	return original, reached, nil
+}
+
+func ceilingOf(track *recipe.Audio) float32 { return cmp.Or(track.Ceiling, gainedCeiling) }
+
+// amplify applies a track's gain.
+func amplify(p pcm, track *recipe.Audio) {
+	for _, channel := range p {
+		for i := range channel {
+			channel[i] *= track.Gain
+		}
+	}
+	limit(p, ceilingOf(track))
 }
 
 // loudnessOf gives a track's integrated loudness as it would be encoded, and its highest sample.

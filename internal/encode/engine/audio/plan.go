@@ -6,7 +6,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -47,11 +46,13 @@ type mix []*stream
 
 // Plan lists a source's audio tracks, the default first, and says what it left out. The times are
 // those between which the default has audio.
-func Plan(scan *demux.Scan, analyser *Analyser, stated layout.Layout) (recipes []recipe.Audio, tracks []media.Track, start, end time.Duration, notes []string, _ error) {
+func Plan(scan *demux.Scan, analyser *Analyser, stated layout.Layout, advice Advice) (
+	recipes []recipe.Audio, tracks []media.Track, start, end time.Duration, notes []string, _ error,
+) {
 	if stated.Mute {
 		return nil, nil, 0, 0, nil, nil
 	}
-	mixes, notes, err := findMixes(scan, analyser, stated)
+	mixes, notes, err := findMixes(scan, analyser, stated, advice)
 	if err != nil || len(mixes) == 0 {
 		return nil, nil, 0, 0, notes, err
 	}
@@ -74,6 +75,7 @@ func Plan(scan *demux.Scan, analyser *Analyser, stated layout.Layout) (recipes [
 			notes = append(notes, fmt.Sprintf("The %d channels from sound %s on have no labels, so all are mixed into its stereo.", len(speakers), label.Mention(&m[0].Stream)))
 		}
 		for _, r := range made {
+			r.Lacking = !m.heard() || !m.isWhole()
 			t := m[0].label
 			t.Rendition, t.Default = media.Audio.Track(len(tracks)), i == 0
 			t.Price = time.Duration(r.Channels())*pricePerOutput + time.Duration(len(speakers))*pricePerInput
@@ -95,7 +97,7 @@ func (r *rejections) add(t *demux.Track, cause any) {
 
 // findMixes groups a source's channels: the first as its layout says, and the rest by their own labels.
 // A source that has audio, but none that can be used, is refused.
-func findMixes(scan *demux.Scan, analyser *Analyser, stated layout.Layout) (mixes []mix, notes []string, _ error) {
+func findMixes(scan *demux.Scan, analyser *Analyser, stated layout.Layout, advice Advice) (mixes []mix, notes []string, _ error) {
 	var rejected rejections
 	streams, notes, err := usable(scan, analyser, &rejected)
 	if err != nil {
@@ -120,12 +122,12 @@ func findMixes(scan *demux.Scan, analyser *Analyser, stated layout.Layout) (mixe
 		if len(guessed) == 0 && len(rejected.causes) > 0 {
 			return nil, nil, encode.Fault("none of its sound can be used (%s)", strings.Join(rejected.causes, "; "))
 		}
-		if err := checkGuesses(guessed); err != nil {
+		if err := checkGuesses(guessed, advice.ifRefused); err != nil {
 			return nil, nil, err
 		}
 	}
-	notes = slices.Concat(rejected.notes, notes, choices(guessed))
-	guessed, dualNotes := splitDual(guessed)
+	notes = slices.Concat(rejected.notes, notes, choices(guessed, advice.ifWrong))
+	guessed, dualNotes := splitDual(guessed, advice.ifWrong)
 	return append(mixes, guessed...), append(notes, dualNotes...), nil
 }
 
@@ -168,15 +170,16 @@ func usable(scan *demux.Scan, analyser *Analyser, rejected *rejections) (streams
 	return streams, notes, nil
 }
 
-// aside matches the titles of audio that lacks a part of the programme.
-var aside = regexp.MustCompile(`(?i)\b(m ?& ?e|music (and|&) effects|(music|score|effects)[ -]only|isolated (score|music)|karaoke)\b`)
+// isWhole reports whether nothing marks a mix as only a part of the programme.
+func (m mix) isWhole() bool {
+	return !m[0].Disposition.Has(libav.Aside) && !label.Partial.MatchString(m[0].title())
+}
 
 // rank is highest for the mix that should play unasked: the whole programme, for all listeners. Only
 // among such does the container's choice count.
 func (m mix) rank() []int {
 	s := m[0]
-	whole := !s.Disposition.Has(libav.Aside) && !aside.MatchString(s.title())
-	return []int{one(s.label.Role == media.Main || s.label.Role == media.Dub), one(!s.Disposition.Has(libav.Disabled)), one(whole), one(m.heard()), one(s.label.Default)}
+	return []int{one(s.label.Role == media.Main || s.label.Role == media.Dub), one(!s.Disposition.Has(libav.Disabled)), one(m.isWhole()), one(m.heard()), one(s.label.Default)}
 }
 
 func (s *stream) title() string { return cmp.Or(s.Metadata["title"], s.Metadata["name"]) }

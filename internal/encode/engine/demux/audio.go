@@ -17,7 +17,7 @@ import (
 // Picture and the Container's, and seeks go by it.
 
 var (
-	// audioContainers can each seek to an exact time by themselves.
+	// audioContainers can each seek to an exact time by themselves, but see blocks.
 	audioContainers = strings.Fields("wav w64 aiff caf flac")
 	// elementary formats are only a row of frames, which are timed by their count. They need an index of the import's.
 	elementary = strings.Fields("mp3 aac loas ac3 eac3 dts dtshd truehd")
@@ -94,6 +94,7 @@ func (s *Scan) readAudio(in *libav.Input) error {
 		s.indexFrames()
 	} else {
 		s.index(in, layout)
+		s.Container.Blocks = s.blocks()
 	}
 	s.Container.Opening = s.opening()
 	s.label(in, layout)
@@ -130,4 +131,15 @@ func (s *Scan) completeAudio(in *libav.Input, layout mp4Layout) error {
 func (s *Scan) indexFrames() {
 	exact := slices.DeleteFunc(s.Video.Keys, func(m recipe.Keyframe) bool { return m.At%time.Millisecond != 0 })
 	s.Container.Index = recipe.NewIndex(exact)
+}
+
+// blocks describes the packets of ADPCM in a WAV, and is nil for any other file. The demuxer seeks by the bitrate
+// in the header, which for ADPCM is rounded at best, and in FFmpeg's own files is made up.
+func (s *Scan) blocks() *recipe.Blocks {
+	packets, isWAV := s.Video.Keys, s.format == "wav" || s.format == "w64"
+	if !isWAV || !strings.HasPrefix(s.Video.Codec, "adpcm_") || len(packets) < 2 || packets[1].At <= packets[0].At {
+		return nil
+	}
+	first, last := packets[0], len(packets)-1
+	return &recipe.Blocks{First: first.Position, Bytes: packets[1].Position - first.Position, Length: (packets[last].At - first.At) / time.Duration(last)}
 }

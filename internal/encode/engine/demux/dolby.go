@@ -58,6 +58,9 @@ type Dolby struct {
 	First       time.Duration // that frame's time
 	// Odd counts the packets that have another header, or that don't lie a whole number of frames from the first.
 	Odd int
+	// Crowded says that some packet has the time of the one before.
+	Crowded bool
+	last    time.Duration
 }
 
 // IsDolby reports whether the stream is AC-3 or E-AC-3.
@@ -74,4 +77,8 @@ func (t *Track) noteDolby(p *libav.Packet) {
 	if !ok || header != d.DolbyHeader || (since-since.Round(DolbyFrameTime)).Abs() > tolerance {
 		d.Odd++
 	}
+	if t.Packets > 1 && (p.Time()-d.last).Abs() <= tolerance {
+		d.Crowded = true
+	}
+	d.last = p.Time()
 }

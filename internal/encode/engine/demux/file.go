@@ -191,6 +191,10 @@ func (f *File) next(limit time.Duration, onward bool) (*libav.Packet, error) {
 		}
 		wanted, isVideo := f.Which(p.Stream) >= 0, f.is(p.Stream, f.container.Video)
 		f.inspect(p, wanted && isVideo)
+		if b := f.container.Blocks; b != nil {
+			p.PTS = f.container.Start + time.Duration((p.Position-b.First)/b.Bytes)*b.Length
+			p.DTS = p.PTS
+		}
 		needsTime := wanted || isVideo
 		if streamed(f.container.Format) && needsTime {
 			shift := f.legs[f.leg].Shift
@@ -253,6 +257,9 @@ func (f *File) Seek(to time.Duration) (start bool, err error) {
 	switch format := f.container.Format; {
 	case to <= f.container.Start, seeksByIndex && keyframe <= 0:
 		return true, f.Rewind()
+	case f.container.Blocks != nil:
+		b := f.container.Blocks
+		f.fresh, err = false, f.seekByte(b.First+int64((to-f.container.Start)/b.Length)*b.Bytes)
 	case len(f.keyframes) > 0 && format == mp4:
 		return false, f.open(0, f.keyframes[keyframe].Position)
 	case len(f.keyframes) > 0 && streamed(format):

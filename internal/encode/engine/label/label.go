@@ -48,11 +48,15 @@ func Language(text string) string {
 // Words by which people mark a track in its title, where a container has no flag or they did not set it.
 var (
 	commentary  = regexp.MustCompile(`(?i)\b(commentary|commentaires?|(audio)?kommentar|comentarios?)\b`)
-	description = regexp.MustCompile(`(?i)\b(audio[ -]?des[ck]ri\w+|descriptive|described)\b`)
+	description = regexp.MustCompile(`(?i)\b(audio[ -]?des[ck]ri\w+|descriptive|described|(?-i:AD|DVS))\b`)
+	era         = regexp.MustCompile(`\d\d AD\b|\bAD \d\d`)
 	captions    = regexp.MustCompile(`(?i)\b(sdh|cc|hearing[ -]impaired)\b`)
 	forced      = regexp.MustCompile(`(?i)\bforced\b`)
 	notForced   = regexp.MustCompile(`(?i)\b(non|not)[ -]forced\b`)
 )
+
+// Partial matches the titles of audio that lacks a part of the programme, such as the speech.
+var Partial = regexp.MustCompile(`(?i)\b(m ?& ?e|music (and|&) effects|(music|score|effects)[ -]only|isolated (score|music)|karaoke)\b`)
 
 var roleNames = map[media.Role]string{media.Commentary: "commentary", media.Description: "audio description", media.Captions: "SDH"}
 
@@ -67,7 +71,7 @@ func Complete(t *media.Track, kind media.Kind, code, title string) {
 	case t.Role != media.Main:
 	case commentary.MatchString(title):
 		t.Role = media.Commentary
-	case kind == media.Audio && description.MatchString(title):
+	case kind == media.Audio && description.MatchString(era.ReplaceAllString(title, "")):
 		t.Role = media.Description
 	case kind == media.Subtitles && captions.MatchString(title):
 		t.Role = media.Captions

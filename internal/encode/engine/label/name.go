@@ -30,6 +30,7 @@ var (
 // naming is what the words of a file's name have said so far.
 type naming struct {
 	media.Track
+	isAudio bool
 	variety string
 	hi      int // how often it has that word, which is Hindi if there is no other language, and else "hearing impaired"
 	ends    int // where the language's word does
@@ -37,8 +38,18 @@ type naming struct {
 
 // Named labels a file of subtitles by what its name adds to the film's, such as ".en.forced" or " - English".
 // The track's Name is whatever words are left over. Pass it to Complete.
-func Named(remark string) media.Track {
-	var n naming
+func Named(remark string) media.Track { return readName(naming{}, remark) }
+
+// NamedAudio is Named for a file of audio. There "AD" marks an audio description, and is not Andorra.
+func NamedAudio(remark string) media.Track {
+	named := readName(naming{isAudio: true}, remark)
+	if named.Role == media.Captions {
+		named.Role = media.Main
+	}
+	return named
+}
+
+func readName(n naming, remark string) media.Track {
 	var left []string
 	for _, field := range fields.FindAllStringIndex(strings.ReplaceAll(remark, " - ", " , "), -1) {
 		// A field's words count only if all are known: in "Notes to the film", "to" is not Tongan.
@@ -76,6 +87,8 @@ func (n *naming) take(word string, at int, remark string) bool {
 		n.Default = true
 	case lower == "sdh" || lower == "cc" || lower == "hearingimpaired":
 		n.Role = media.Captions
+	case lower == "ad" && n.isAudio:
+		n.Role = media.Description
 	case lower == "hi":
 		n.hi++
 	case varieties[lower] != "":

@@ -53,7 +53,7 @@ func Plan(source demux.Source, sidecars []recipe.Sidecar, options recipe.Options
 	if err != nil {
 		return nil, nil, err
 	}
-	audioRecipes, audioTracks, audioStart, audioEnd, trackNotes, err := audio.Plan(scan, &analyser, stated)
+	audioRecipes, audioTracks, audioStart, audioEnd, trackNotes, err := audio.Plan(scan, &analyser, stated, audio.ForMaster)
 	if err != nil {
 		return nil, nil, err
 	}

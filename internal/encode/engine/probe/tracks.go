@@ -60,6 +60,28 @@ func masterOf(film *media.Plan) recipe.Master {
 	return master
 }
 
+// audioLead is for how long a film's whole master plays its own audio before its first picture. A dub starts after that.
+func audioLead(film *media.Plan) time.Duration {
+	r, err := recipe.Of(film)
+	if err != nil { // it is of release 0.1, and takes no dubs
+		return 0
+	}
+	return r.Master.Skipped - r.SinceFirstPicture()
+}
+
+// firstPicture is when a dub's file shows one, by the same reckoning as a master's: a recording may begin with
+// pictures that don't decode. It gives the file's start if there is none to show.
+func firstPicture(scan *demux.Scan, start time.Duration) time.Duration {
+	if scan.Video.Kind != libav.Video {
+		return start
+	}
+	own := &recipe.Recipe{Version: recipe.Version, Container: scan.Container}
+	if _, err := study(scan, own); err != nil {
+		return start
+	}
+	return own.Video.First - own.Video.Lag
+}
+
 // planAudio fills in a plan's tracks and its recipe.
 func planAudio(source demux.Source, addition *wire.Addition, plan *media.Plan, r *recipe.Recipe) (notes []string, _ error) {
 	scan, origin, err := demux.ExamineAudio(source)
@@ -68,7 +90,7 @@ func planAudio(source demux.Source, addition *wire.Addition, plan *media.Plan, r
 	} else if err != nil {
 		return nil, err
 	}
-	audioTracks, tracks, _, end, notes, err := audio.Plan(scan, &audio.Analyser{}, layout.Layout{})
+	audioTracks, tracks, _, end, notes, err := audio.Plan(scan, &audio.Analyser{}, layout.Layout{}, audio.ForDub)
 	if err != nil {
 		return nil, err
 	}
@@ -80,9 +102,11 @@ func planAudio(source demux.Source, addition *wire.Addition, plan *media.Plan, r
 			notes = append(notes, fmt.Sprintf("Left out the subtitles in %s of %s: wick takes only its audio. Save them as a file of their own.", name(t), addition.File))
 		}
 	}
-	r.Container, r.AudioTracks, r.Origin = scan.Container, audioTracks, origin+masterOf(addition.Film).Skipped
+	origin = firstPicture(scan, origin)
+	lead := audioLead(addition.Film)
+	r.Container, r.AudioTracks, r.Origin = scan.Container, audioTracks, origin-lead+masterOf(addition.Film).Skipped
 
-	length, wanted := end-origin, recipe.MasterLength(addition.Film)
+	length, wanted := end-origin, recipe.MasterLength(addition.Film)-lead
 	lengths := fmt.Sprintf("lasts %s, and the film %s", length.Round(100*time.Millisecond), wanted.Round(100*time.Millisecond))
 	switch difference := (length - wanted).Abs(); {
 	case addition.MustFit && difference > max(2*time.Second, wanted/100):
@@ -98,13 +122,14 @@ func planAudio(source demux.Source, addition *wire.Addition, plan *media.Plan, r
 // labelled lets a file's name overrule its tags, which programs fill in without asking, unless it has several
 // programmes. None of its tracks is the film's default.
 func labelled(tracks []media.Track, audioTracks []recipe.Audio, remark string) []media.Track {
-	named := label.Named(remark)
+	named := label.NamedAudio(remark)
 	isOneProgramme := !slices.ContainsFunc(audioTracks[1:], func(s recipe.Audio) bool { return !s.Surround })
 	for i := range tracks {
 		t := &tracks[i]
 		t.Default = false
-		saysSomething := named.Language != "" || named.Name != ""
+		saysSomething := named.Language != "" || named.Name != "" || named.Role != media.Main
 		if saysSomething && isOneProgramme {
+			t.Role = cmp.Or(named.Role, t.Role)
 			label.Complete(t, media.Audio, cmp.Or(named.Language, t.Language), named.Name)
 		}
 	}

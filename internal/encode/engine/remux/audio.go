@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"errors"
 	"io"
+	"slices"
 	"time"
 
 	"github.com/wick-cluster/wick/internal/encode"
@@ -25,7 +26,11 @@ func Dolby(files *demux.Files, plan *media.Plan, r *recipe.Recipe, track *recipe
 		_, whole := demux.ReadDolby(frame)
 		return whole && len(frame) == len(dolby.Silence)
 	}
-	frames, err := findFrames(files, r, track, grid{from, demux.DolbyFrameTime, count, isWhole})
+	g := grid{from: from, step: demux.DolbyFrameTime, count: count, accepts: isWhole}
+	if dolby.Crowded {
+		g.reach = 12 // more frames than a pack of 2 kB holds
+	}
+	frames, err := findFrames(files, r, track, g)
 	if err != nil {
 		return nil, err
 	}
@@ -68,6 +73,8 @@ type grid struct {
 	from, step time.Duration
 	count      int64
 	accepts    func(frame []byte) bool // nil accepts any
+	// reach is how many frames in a row may be timed a step late. They move back once the next wants the last one's place.
+	reach int64
 }
 
 // findFrames gives a track's frames on a grid. One that the source lacks is nil.
@@ -76,8 +83,10 @@ func findFrames(files *demux.Files, r *recipe.Recipe, track *recipe.Audio, g gri
 	if err != nil {
 		return nil, encode.Fault("it does not open: %w", err)
 	}
+	// Frames may move across either end, so it reads as far beyond both.
+	g.from, g.count = g.from-time.Duration(g.reach)*g.step, g.count+2*g.reach
 	frames := make([][]byte, g.count)
-	return frames, file.Approach(g.from-2*g.step, func(point time.Duration, atStart bool) error {
+	return frames[g.reach : g.count-g.reach], file.Approach(g.from-2*g.step, func(point time.Duration, atStart bool) error {
 		file.Expect(point, g.from+time.Duration(g.count)*g.step)
 		return readFrames(file, g, atStart, frames)
 	})
@@ -108,6 +117,7 @@ func readFrames(file *demux.File, g grid, cameEarly bool, frames [][]byte) error
 			break
 		}
 		if g.accepts == nil || g.accepts(frame) {
+			vacateLast(frames[max(0, n-int(g.reach)) : n+1])
 			frames[n] = frame
 		}
 	}
@@ -115,4 +125,14 @@ func readFrames(file *demux.File, g grid, cameEarly bool, frames [][]byte) error
 		return demux.ErrLate
 	}
 	return nil
+}
+
+// vacateLast moves the frames after the last empty place back by one, if there is such a place.
+func vacateLast(frames [][]byte) {
+	for i, frame := range slices.Backward(frames) {
+		if frame == nil {
+			copy(frames[i:], frames[i+1:])
+			return
+		}
+	}
 }

@@ -29,10 +29,13 @@ func addedStillFit(old *media.Title, probed *media.Plan) bool {
 }
 
 // replanAdded swaps each added track for the same one in a new probe of its file. It keeps its rendition and labels.
+// AC-3 that the new options don't pass through is dropped, since its mix goes on as AAC.
 func (l *list) replanAdded(probes []media.Plan) error {
 	replanned := map[*media.File]*media.File{}
-	for i, old := range l.tracks {
+	var tracks []entry
+	for _, old := range l.tracks {
 		if !old.isAdded() {
+			tracks = append(tracks, old)
 			continue
 		}
 		at := slices.IndexFunc(probes, func(probed media.Plan) bool { return old.wasAddedFrom(probed.Source) })
@@ -41,6 +44,9 @@ func (l *list) replanAdded(probes []media.Plan) error {
 		}
 		found, streams := listOfPlan(&probes[at]), streamsOf(l.recipeOf(old), old.InRecipe())
 		at = slices.IndexFunc(found.tracks, func(e entry) bool { return streamsOf(found.recipeOf(e), e.InRecipe()) == streams })
+		if at < 0 && old.Copied && l.isSurround(old) {
+			continue
+		}
 		if at < 0 {
 			return fmt.Errorf("the newest encoder does not find its track %s in %q: remove the track, and add the file again",
 				old.Rendition, fileName(&old.file.Source))
@@ -52,7 +58,8 @@ func (l *list) replanAdded(probes []media.Plan) error {
 		next.Nth = uint8(next.InRecipe().Number() + 1)
 		next.Rendition, next.Labelled = old.Rendition, old.Labelled
 		labelsOf(old.Track).putOn(&next.Track)
-		l.tracks[i] = next
+		tracks = append(tracks, next)
 	}
+	l.tracks = tracks
 	return nil
 }

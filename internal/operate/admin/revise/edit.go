@@ -10,6 +10,7 @@ import (
 
 	"github.com/wick-cluster/wick/internal/encode"
 	"github.com/wick-cluster/wick/internal/encode/engine/label"
+	"github.com/wick-cluster/wick/internal/encode/recipe"
 	"github.com/wick-cluster/wick/internal/encode/source"
 	"github.com/wick-cluster/wick/internal/media"
 )
@@ -69,9 +70,9 @@ func Add(old *media.Title, probed *media.Plan, given Labels) (_ media.Plan, adde
 	plan := l.plan()
 	if len(added) > 0 {
 		file := &plan.Files[plan.Track(added[0]).File-1]
-		recipe := file.Source.Recipe
+		stored := file.Source.Recipe
 		file.Source = *probed.Source
-		file.Source.Recipe = recipe
+		file.Source.Recipe = stored
 	} else {
 		var err error
 		added, err = plan.Attach(probed)
@@ -95,8 +96,19 @@ func Add(old *media.Title, probed *media.Plan, given Labels) (_ media.Plan, adde
 		}
 		shared.putOn(&l.tracks[l.find(r)].Track)
 	}
+	first := *plan.Track(added[0])
+	assign(&first.Role, given.Role)
+	if given.Default == nil && needsBetterDefault(&old.Plan) && recipe.IsWholeProgramme(&plan, first) {
+		given.Default = new(true)
+	}
 	err := l.relabel(added[0], given)
 	return l.plan(), added, err
+}
+
+// needsBetterDefault reports whether a title plays silence or a commentary unasked, only for want of other audio.
+func needsBetterDefault(plan *media.Plan) bool {
+	isUnchosenDefault := func(t media.Track) bool { return t.Rendition.Kind() == media.Audio && t.Default && !t.Labelled }
+	return recipe.LacksProgramme(plan) && slices.ContainsFunc(plan.Tracks(), isUnchosenDefault)
 }
 
 // HasAdded reports whether an operator has added the probed file to the title before.

@@ -57,6 +57,7 @@ func Replace(old *media.Title, probed media.Plan, known Evidence) (_ media.Plan,
 			return media.Plan{}, nil, err
 		}
 	}
+	r.yieldToNewDefault()
 	r.keepChosenDefaults()
 	r.keepOrder()
 	err := r.next.settleRenditions()
@@ -177,6 +178,22 @@ func (r *replacement) keepAdded(fit bool) (notes []string) {
 		r.next.tracks = append(r.next.tracks, e)
 	}
 	return notes
+}
+
+// yieldToNewDefault has kept audio give way to a new dub that the probe made the default, as it does beside a silent film.
+func (r *replacement) yieldToNewDefault() {
+	isNewDefault := func(e entry) bool {
+		return e.Rendition.Kind() == media.Audio && e.Default && e.ID == "" && e.file != nil && !e.isAdded()
+	}
+	at := slices.IndexFunc(r.next.tracks, isNewDefault)
+	if at < 0 {
+		return
+	}
+	for i := range r.next.tracks {
+		if e := &r.next.tracks[i]; e.Rendition.Kind() == media.Audio && !e.Labelled && e.file != r.next.tracks[at].file {
+			e.Default = false
+		}
+	}
 }
 
 // keepChosenDefaults lets no file's own word outweigh the default that an operator chose.

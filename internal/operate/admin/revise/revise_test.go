@@ -16,7 +16,7 @@ import (
 	"github.com/wick-cluster/wick/internal/operate/admin/revise"
 )
 
-// probe plans a file as an encoder would. Each of parts is "720p", "stereo", "5.1", or the name of a sidecar.
+// probe plans a file as an encoder would. Each of parts is "720p", "stereo", "silence", "5.1", "AC-3", or the name of a sidecar.
 func probe(t require.TestingT, location, content string, parts ...string) media.Plan {
 	plan := media.StandInPlan(time.Minute, media.StandIn{})
 	plan.StandIn, plan.Build, plan.Source = nil, "libav/6/x", &media.Source{Location: location, Digest: []byte(content)}
@@ -27,10 +27,14 @@ func probe(t require.TestingT, location, content string, parts ...string) media.
 		case "720p":
 			track.Rendition, track.Nth = media.R720, 1
 			r.Rungs = append(r.Rungs, recipe.Rung{SPS: make([]byte, 4), PPS: []byte{1}})
-		case "stereo", "5.1":
+		case "stereo", "silence", "5.1", "AC-3":
 			track.Rendition = media.Audio.Track(len(r.AudioTracks))
 			feed := recipe.Feed{Stream: recipe.Stream{Index: len(r.AudioTracks)}}
-			r.AudioTracks = append(r.AudioTracks, recipe.Audio{Feeds: []recipe.Feed{feed}, Surround: part == "5.1"})
+			audio := recipe.Audio{Feeds: []recipe.Feed{feed}, Surround: part == "5.1", Lacking: part == "silence"}
+			if part == "AC-3" {
+				audio.Surround, audio.Dolby, track.Copied = true, &recipe.Dolby{}, true
+			}
+			r.AudioTracks = append(r.AudioTracks, audio)
 		default:
 			track.Rendition, track.Name = media.Subtitles.Track(len(r.Subtitles)), part
 			r.Subtitles = append(r.Subtitles, recipe.Subtitles{Sidecar: part})
@@ -209,4 +213,37 @@ func TestATrackWhoseFileWasOverwrittenIsNamed(t *testing.T) {
 	notes := revise.Overwritten(film, new(probe(t, "/fr.wav", "second", "stereo")))
 	require.Len(t, notes, 1)
 	assert.Contains(t, notes[0], "audio1 has what this file held before")
+}
+
+func TestAnAddedDubGoesOnAsAACOnceItsAC3IsNotPassed(t *testing.T) {
+	master := probe(t, "/film.mkv", "a", "720p")
+	plan, _, err := revise.Add(after(t, nil, master), new(probe(t, "/de.ac3", "b", "stereo", "5.1", "AC-3")), revise.Labels{})
+	require.NoError(t, err)
+	known := revise.Evidence{SameMaster: true, Reencode: true, Added: []media.Plan{probe(t, "/de.ac3", "b", "stereo", "5.1")}}
+	plan, _, err = revise.Replace(after(t, nil, plan), master, known)
+	require.NoError(t, err)
+	assert.Equal(t, "720p audio1 audio2", renditions(plan))
+}
+
+func TestALateMixTakesTheDefaultFromSilence(t *testing.T) {
+	own, late := media.Audio.Track(0), media.Audio.Track(1)
+	master := probe(t, "/film.mkv", "a", "720p", "silence")
+	master.Track(own).Default = true
+	film, mix := after(t, nil, master), probe(t, "/film.wav", "b", "stereo")
+	defaults := func(plan media.Plan) []bool { return []bool{plan.Track(own).Default, plan.Track(late).Default} }
+
+	plan, _, err := revise.Add(film, &mix, revise.Labels{})
+	require.NoError(t, err)
+	assert.Equal(t, []bool{false, true}, defaults(plan))
+	plan, _, err = revise.Add(film, &mix, revise.Labels{Role: new(media.Commentary)})
+	require.NoError(t, err)
+	assert.Equal(t, []bool{true, false}, defaults(plan))
+
+	found := probe(t, "/film.mkv", "a", "720p", "silence")
+	_, err = found.Attach(&mix)
+	require.NoError(t, err)
+	found.Track(late).Default = true
+	plan, _, err = revise.Replace(film, found, revise.Evidence{SameMaster: true, SameSidecars: true})
+	require.NoError(t, err)
+	assert.Equal(t, []bool{false, true}, defaults(plan))
 }

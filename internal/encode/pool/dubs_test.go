@@ -1,0 +1,91 @@
+package pool_test
+
+import (
+	"encoding/binary"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/wick-cluster/wick/internal/encode/videotest"
+	"github.com/wick-cluster/wick/internal/media"
+)
+
+func TestADubStartsWithTheFirstPictureOfAMasterWhoseAudioLeads(t *testing.T) {
+	t.Parallel()
+	e := newEncoder(t)
+	// The recording begins within its first GOP, so the first picture that decodes is that of 1 s.
+	whole := contents(t, videotest.Make(t, "a.ts", "-c:v mpeg2video -g 25 -sc_threshold 1000000000 -c:a mp2", picture("96:54", "25", 100), audio(48_000, 4)))
+	const packet = 188
+	master := written(t, "Film.ts", whole[len(whole)/packet/12*packet:])
+	film := probe(t, e, master)
+	beepOf := func(plan *media.Plan) float64 { return hear(t, e, plan, 0)[0].Beep(1.8, 2.7) }
+	for _, file := range []string{videotest.Make(t, "dub.wav", "", audio(48_000, 3)), master} {
+		dub, _ := added(t, e, film, file)
+		assert.InDelta(t, beepOf(film), beepOf(dub), 0.005, file)
+	}
+}
+
+func TestTheDefaultAudioIsTheProgrammeWhereverThatLies(t *testing.T) {
+	t.Parallel()
+	const silence = "anullsrc=r=48000:d=1"
+	for name, c := range map[string]struct {
+		own, title string
+		dubs       []string
+		want       string
+	}{
+		"a commentary":           {dubs: []string{"Film.en.commentary.wav", "Film.en.wav"}, want: "Film.en.wav"},
+		"a description":          {dubs: []string{"Film.en.AD.wav", "Film.en.wav"}, want: "Film.en.wav"},
+		"music and effects":      {dubs: []string{"Film.M&E.wav", "Film.en.wav"}, want: "Film.en.wav"},
+		"no language":            {dubs: []string{"Film.de.wav", "Film.wav"}, want: "Film.wav"},
+		"the word default":       {dubs: []string{"Film.de.wav", "Film.en.default.wav", "Film.wav"}, want: "Film.en.default.wav"},
+		"a silent master":        {own: silence, dubs: []string{"Film.wav"}, want: "Film.wav"},
+		"a described master":     {own: audio(48_000, 1), title: "English(AD)", dubs: []string{"Film.en.wav"}, want: "Film.en.wav"},
+		"a master with the same": {own: audio(48_000, 1), dubs: []string{"Film.en.wav"}, want: "Film.mkv"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			graphs, options := []string{picture("96:54", "25", 25)}, h264
+			if c.own != "" {
+				graphs, options = append(graphs, c.own), h264+"-c:a flac -metadata:s:a title="+c.title
+			}
+			seconds := map[string]float64{}
+			for _, dub := range c.dubs {
+				seconds[dub] = 1
+			}
+			plan, notes := withAudio(t, newEncoder(t), videotest.Make(t, "Film.mkv", options, graphs...), seconds)
+			var defaults []string
+			for _, track := range plan.Tracks() {
+				if track.Default {
+					defaults = append(defaults, filepath.Base(plan.OfFile(track.File).Source.Location))
+				}
+			}
+			assert.Equal(t, []string{c.want}, defaults, notes)
+		})
+	}
+}
+
+func TestTheAdviceForADubInFilmOrderWorks(t *testing.T) {
+	t.Parallel()
+	e := newEncoder(t)
+	film := probe(t, e, muteFilm(t, 4))
+	const channels = "aevalsrc='0.1*sin(3000*t)|0.1*sin(4000*t)|0.1*sin(5000*t)|0.1*sin(6000*t)|0.1*sin(7000*t)|0.1*sin(300*t)':s=48000:d=4"
+	dub := videotest.Make(t, "dub.wav", "", channels)
+	const channelMask = 40 // where the header says what the channels are
+	unlabelled := slices.Clone(contents(t, dub))
+	binary.LittleEndian.PutUint32(unlabelled[channelMask:], 0)
+	require.NoError(t, os.WriteFile(dub, unlabelled, 0o600))
+
+	_, _, err := e.ProbeTracks(t.Context(), film, dub)
+	require.Error(t, err)
+	advice := regexp.MustCompile(`ffmpeg -i FILE -af "(.*)" (NEW\.\w+)`).FindStringSubmatch(err.Error())
+	require.NotNil(t, advice, err)
+	labelled := filepath.Join(t.TempDir(), advice[2])
+	videotest.FFmpeg(t, "-i", dub, "-af", advice[1], labelled)
+	plan, _ := added(t, e, film, labelled)
+	assert.Len(t, plan.Tracks(), 2, "stereo and 5.1")
+}
