@@ -56,9 +56,30 @@ func (l locator) RoundTrip(request *http.Request) (*http.Response, error) {
 	case exists, isFinal(refusal.StatusCode): // the keys may touch only objects
 		return answer(request, http.StatusOK, "LocationConstraint", html.EscapeString(l.region)), nil
 	case err == nil:
-		return answer(request, http.StatusNotFound, "Error", "<Code>"+minio.NoSuchBucket+"</Code>"), nil
+		return l.notFound(request, name), nil
 	}
 	return nil, err
+}
+
+// notFound answers for a bucket that gave 404. That reply had no body, so a listing must show whose word it was.
+func (l locator) notFound(request *http.Request, name string) *http.Response {
+	reply := answer(request, http.StatusNotFound, "Error", "<Code>"+minio.NoSuchBucket+"</Code>")
+	var refusal error
+	for first := range l.client.ListObjectsIter(request.Context(), name, minio.ListObjectsOptions{MaxKeys: 1}) {
+		refusal = first.Err
+		break
+	}
+	if !IsGone(refusal) {
+		reply.Body = http.NoBody
+	}
+	return reply
+}
+
+// IsGone reports whether the store itself has said that a bucket does not exist. The client gives the same
+// code to any 404 that is not XML, such as a gateway's.
+func IsGone(err error) bool {
+	refusal := minio.ToErrorResponse(err)
+	return refusal.Code == minio.NoSuchBucket && refusal.XMLName.Local != ""
 }
 
 // isFinal reports whether the store would answer the same if it were asked again.

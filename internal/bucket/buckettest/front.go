@@ -37,6 +37,7 @@ const (
 	Locking           // it takes no write without a checksum
 	Narrow            // writes share a link, which takes narrowWrite for each
 	TimingOut         // it answers one write with 504, as a gateway does that still passes it on, and is then sound
+	Unrouted          // it answers requests about a whole bucket with a plain 404, as a gateway does
 )
 
 const narrowWrite = 300 * time.Millisecond
@@ -95,6 +96,8 @@ func (s *Server) Front(t testing.TB, latency time.Duration) *Front {
 		case suffers(r, TimingOut, http.MethodPut) && f.fault.CompareAndSwap(int32(TimingOut), int32(Healthy)):
 			_, _ = io.Copy(io.Discard, r.Body) // the sender notices if this fails
 			w.WriteHeader(http.StatusGatewayTimeout)
+		case f.has(Unrouted) && !strings.Contains(strings.Trim(r.URL.Path, "/"), "/"):
+			http.NotFound(w, r)
 		case f.has(Refusing):
 			w.WriteHeader(http.StatusServiceUnavailable)
 		case f.has(Denying),

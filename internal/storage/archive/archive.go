@@ -214,7 +214,7 @@ func (a *Archive) getFrom(ctx context.Context, folders []string, c disk.Copy, si
 			a.read.Add(float64(size))
 			return body, nil
 		}
-		if Lost(failure) && minio.ToErrorResponse(err).Code == minio.NoSuchBucket { // it was removed, since the endpoint works
+		if Lost(failure) && bucket.IsGone(err) { // it was removed, since the endpoint works
 			continue
 		}
 		mayStillExist := Lost(failure) && !Lost(err) // a folder that fails may still have it

@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"iter"
 	"net/http"
+	"path"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -76,7 +78,7 @@ func (a *Archive) Erase(ctx context.Context, folder ledger.Archive, erasures []E
 		a.log.Info("deleted the archived segments of deleted titles", "objects", erased, "folder", folder.Folder)
 	}
 	// A bucket can be missing because it was mistyped or has been removed, or because the endpoint is wrong.
-	if minio.ToErrorResponse(context.Cause(v.ctx)).Code == minio.NoSuchBucket && a.Try(ctx) == nil && !a.Owns(folder.Folder) {
+	if bucket.IsGone(context.Cause(v.ctx)) && a.Try(ctx) == nil && !a.Owns(folder.Folder) {
 		return ledger.Remains{}
 	}
 	for i, err := range failures {
@@ -85,6 +87,25 @@ func (a *Archive) Erase(ctx context.Context, folder ledger.Archive, erasures []E
 		}
 	}
 	return left
+}
+
+// Tracks lists the names under which a folder has objects of some titles, but for the titles' own ids.
+func (a *Archive) Tracks(ctx context.Context, folder ledger.Archive, titles []media.TitleID) ([]media.TitleID, error) {
+	v, end := a.visit(ctx, folder)
+	defer end()
+	names := make([][]media.TitleID, len(titles))
+	var group errgroup.Group
+	group.SetLimit(titlesAtOnce)
+	for i, id := range titles {
+		group.Go(func() (err error) {
+			for found := range v.list(minio.ListObjectsOptions{Prefix: v.key + string(id.Base()) + "~"}, &err) {
+				names[i] = append(names[i], media.TitleID(path.Base(found.Key)))
+			}
+			return err
+		})
+	}
+	err := group.Wait()
+	return slices.Concat(names...), err
 }
 
 // Folders lists the folders that the histories of this cluster have in this node's location.

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wick-cluster/wick/internal/bucket/buckettest"
+	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/cluster/peer/peertest"
 	"github.com/wick-cluster/wick/internal/ledger"
 )
@@ -53,5 +54,18 @@ func TestAnErasureLeavesNoVersionOrSaysSo(t *testing.T) {
 			require.Empty(t, server.List(name+"/film/"))
 			require.Equal(t, 1, versionsOf("other"))
 		})
+	}
+}
+
+func TestAGatewaysOwn404DoesNotCountAsAnErasure(t *testing.T) {
+	front := buckettest.Start(t).Front(t, 0)
+	earlier := ledger.Archive{Folder: "s3://" + buckettest.Bucket + "/earlier/"}
+	for _, folder := range []ledger.Archive{earlier, {Folder: "s3://another-bucket/earlier/"}} {
+		a := New(Config{History: func() member.History { return 1 }, Connect: front.Connect, Net: peertest.New(t, 1).Net(1)})
+		a.cfg.Location = "s3://" + buckettest.Bucket + "/present" // which New would want a disk for
+		a.stem = a.cfg.Location + "/"
+		front.Fail(buckettest.Unrouted)
+		require.NoError(t, a.Try(t.Context()))
+		require.NotEmpty(t, a.Erase(t.Context(), folder, []Erasure{{ID: "film"}}).Reason, folder.Folder)
 	}
 }

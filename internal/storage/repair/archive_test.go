@@ -60,6 +60,7 @@ func TestArchive(t *testing.T) {
 		"suspended versioning may keep a film":    suspendedVersioning,
 		"a version's id need not mean versions":   versionlessBucket,
 		"marks erase no later revision":           marksEraseNoLaterRevision,
+		"deletion finds forgotten tracks":         deletionFindsForgottenTracks,
 		"a listing gives every record":            listingGivesRecords,
 		"status names an earlier location":        earlierLocationFails,
 		"nothing is evicted without the location": nothingWithoutLocation,
@@ -601,4 +602,15 @@ func marksEraseNoLaterRevision(t *testing.T, c archived) {
 	c.startAll()
 	require.Eventually(t, func() bool { return len(c.Ledger.Archives()) == 2 && c.cleared() }, patience, 10*poll)
 	require.Len(t, c.objects(), 1)
+}
+
+// A ledger that went back to a snapshot knows nothing of a later master in its own folder.
+func deletionFindsForgottenTracks(t *testing.T, c archived) {
+	c.evictAll()
+	_, folder, err := bucket.Parse(c.Node(1).Archive.Folder())
+	require.NoError(t, err)
+	c.bucket.Put(folder+string(c.segments[0].Key.Title.Base())+"~abcdefghijklmnop/0", []byte("x"))
+	c.deleteTitle()
+	require.Eventually(t, c.cleared, patience, poll)
+	require.Empty(t, c.objects())
 }

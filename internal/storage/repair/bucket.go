@@ -91,12 +91,19 @@ func (s *Service) eraseArchived(ctx context.Context, view *clusterView, a ledger
 	if done >= deletions || backsOff {
 		return nil
 	}
-	erasures, err := s.erasuresSince(done, a.Folder)
+	erasures, toSearch, err := s.erasuresSince(done, a.Folder)
 	if err != nil {
 		return err
 	}
 	began := time.Now()
 	left := s.cfg.Archive.Erase(ctx, a, erasures)
+	if left.Reason == "" {
+		if err := s.reportArchivedOrphans(ctx, a, toSearch); err != nil {
+			for _, id := range toSearch {
+				left.Add(id, err)
+			}
+		}
+	}
 	if a.Folder == s.cfg.Archive.Folder() && left.Reason == "" {
 		if err := s.listLostFolders(ctx); err != nil {
 			for _, erased := range erasures {
@@ -139,9 +146,9 @@ func (s *Service) listLostFolders(ctx context.Context) error {
 }
 
 // erasuresSince lists what was deleted after so many deletions. A title that an operator has deleted whole
-// takes with it the revisions that the ledger never knew, but not where an --undelete could be putting
-// new ones, nor while a backup that may know them is awaited.
-func (s *Service) erasuresSince(done uint64, folder string) (erasures []archive.Erasure, err error) {
+// takes with it the revisions that the ledger never knew, unless a backup that may know them is awaited.
+// Where an --undelete could be putting new ones, the title is only to be searched for them.
+func (s *Service) erasuresSince(done uint64, folder string) (erasures []archive.Erasure, toSearch []media.TitleID, err error) {
 	var ids []media.TitleID
 	places := map[uint64]int{} // in ids, by serial
 	err = s.cfg.Ledger.EachDeleted(func(id media.TitleID, serial uint64) {
@@ -150,15 +157,20 @@ func (s *Service) erasuresSince(done uint64, folder string) (erasures []archive.
 		}
 	})
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	states, err := s.cfg.Ledger.TitleStates(ids)
+	seen := map[media.TitleID]bool{}
 	for i, state := range states {
-		last := state.Ended && state.Next.Revision() == ids[i].Revision()+1 && !s.cfg.Ledger.AwaitsRestore(s.cfg.Copies.History())
-		erasures = append(erasures, archive.Erasure{ID: ids[i], Later: last && !s.cfg.Archive.InUse(folder)})
+		whole := state.Ended && !seen[ids[i].Base()] && !s.cfg.Ledger.AwaitsRestore(s.cfg.Copies.History())
+		seen[ids[i].Base()] = true
+		erasures = append(erasures, archive.Erasure{ID: ids[i], Later: whole && !s.cfg.Archive.InUse(folder)})
+		if whole && s.cfg.Archive.InUse(folder) {
+			toSearch = append(toSearch, ids[i])
+		}
 	}
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	err = s.cfg.Ledger.EachDeletedTrack(func(name media.TitleID, serial uint64) {
 		if i, ok := places[serial]; ok {
@@ -167,5 +179,5 @@ func (s *Service) erasuresSince(done uint64, folder string) (erasures []archive.
 			erasures = append(erasures, archive.Erasure{ID: name})
 		}
 	})
-	return erasures, err
+	return erasures, toSearch, err
 }

@@ -21,6 +21,24 @@ func (s *Service) reportOrphans(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	return s.markOrphans(ctx, s.cfg.Copies.Provenance.Stored(func(id media.TitleID) bool { return deleted[id] }))
+}
+
+// reportArchivedOrphans does the same for a folder of the archive that is in use. Ledgers that went back to
+// snapshots keep their folder, and have forgotten some of its tracks.
+func (s *Service) reportArchivedOrphans(ctx context.Context, folder ledger.Archive, titles []media.TitleID) error {
+	if len(titles) == 0 {
+		return nil
+	}
+	stored, err := s.cfg.Archive.Tracks(ctx, folder, titles)
+	if err != nil {
+		return err
+	}
+	return s.markOrphans(ctx, stored)
+}
+
+func (s *Service) markOrphans(ctx context.Context, stored []media.TitleID) error {
+	l := s.cfg.Ledger
 	isOrphan := func(name media.TitleID) bool {
 		if l.Deleted(name) {
 			return false
@@ -28,7 +46,6 @@ func (s *Service) reportOrphans(ctx context.Context) error {
 		state, err := l.TitleState(name)
 		return err == nil && state.Ended
 	}
-	stored := s.cfg.Copies.Provenance.Stored(func(id media.TitleID) bool { return deleted[id] })
 	orphans := slices.DeleteFunc(stored, func(name media.TitleID) bool { return !isOrphan(name) })
 	for some := range slices.Chunk(orphans, batchSize) {
 		marked := func() bool { return !slices.ContainsFunc(some, isOrphan) }
