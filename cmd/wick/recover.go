@@ -48,7 +48,7 @@ and revocations. If there is no backup, say so with --no-backup, now or later.`,
 	cmd.Flags().StringVar(&path, "cluster", "", "cluster `FILE`")
 	cmd.Flags().BoolVar(&accept, "accept-loss", false, "give up whatever only the lost folders held")
 	cmd.Flags().StringSliceVar(&choice.Members, "members", nil, "the members from now on, by `ID`; those that do not answer are given up")
-	cmd.Flags().StringSliceVar(&choice.Without, "without", nil, "go on without these nodes, by `ID`; they may only return with empty folders")
+	cmd.Flags().StringSliceVar(&choice.Without, "without", nil, "go on without these nodes, by `ID`; they may only return with nothing but segments/")
 	cmd.Flags().BoolVar(&noBackup, "no-backup", false, "serve media again without a restore")
 	requireFlags(cmd, "cluster")
 

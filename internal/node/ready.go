@@ -36,7 +36,7 @@ var (
 	errNoLeader   = errors.New("no coordinator is in reach")
 	errLagging    = errors.New("its ledger lags behind the coordinator's")
 	errDegraded   = errors.New("it keeps answering the coordinator late: check its network, CPU and disk")
-	errSuperseded = errors.New("the cluster went on from another history than this folder's: keep a copy of the folder, and start the node on an empty one")
+	errSuperseded = errors.New("the cluster went on from another history than this folder's: keep a copy of the folder, empty it but for segments/, and start the node again")
 	errUnfounded  = errors.New(`it knows no cluster yet: it waits for the other members to call, or for "wick found" if the cluster is new, or for "wick recover" if most folders are lost`)
 )
 

@@ -140,6 +140,13 @@ func (n *Node) accepts(from member.ID, m *message) bool {
 		n.log.Warn("a node follows another history of this cluster, and is ignored",
 			"peer", from, "its_history", theirs.ID.String(), "history", own.String())
 	}
+	// Nodes that a recovery gave up may be a majority of their own history, and have a leader. They hear no append of the other.
+	recoveredFromOwn := theirs.Parent == own && theirs.Fork > 0
+	toldRemoved := m.Kind == kindKnown && m.Reject
+	if !ok && recoveredFromOwn && toldRemoved {
+		n.log.Error("the cluster was recovered without this node; it keeps its data, and serves no more", "told_by", from)
+		n.markDiverged()
+	}
 	if leader, _ := n.Leader(); !ok && m.Kind == kindAppend && leader == member.None {
 		n.split.superseded.Store(true)
 	}

@@ -187,3 +187,33 @@ func TestAClusterThatWasFoundedWithFewOfItsFilesNodesRestarts(t *testing.T) {
 		}
 	})
 }
+
+func TestAMajorityThatWasGivenUpStopsOnceItHearsOfTheRecovery(t *testing.T) {
+	simulateRunning(t, 1, 5, func(s *sim) {
+		s.commit(5)
+		s.converge()
+		givenUp := s.all()[:3]
+		s.partition(givenUp...)
+		s.crash(5)
+		require.NoError(t, s.node(4).Close())
+		s.crash(4)
+		s.commit(5)
+
+		d := s.disks[4]
+		require.NoError(t, acceptLoss(d.fs, simDir, 4, s.members[3:], uint64(d.machine.Applied()), member.NewHistory(true)))
+		s.start(4)
+		s.cut(nil)
+		time.Sleep(time.Second)
+		for _, id := range givenUp {
+			s.node(4).TellMembers(id) // as a node does when a removed one calls
+		}
+		time.Sleep(time.Second)
+		for range 2 { // it lasts through a restart
+			for _, id := range givenUp {
+				require.True(t, s.node(id).Superseded(), id)
+			}
+			s.crash(givenUp...)
+			s.start(givenUp...)
+		}
+	})
+}
