@@ -1486,6 +1486,9 @@ components:
         left_out: {type: array, items: {type: string}}
         revoked: {type: array, items: {type: string}}
         lost_tokens: {type: array, items: {type: string}, description: 'Lists the title tokens that only the backup has, and which may have been revoked since.'}
+        unkeyed: {type: array, items: {type: string}, description: 'Lists the restored titles whose content keys this cluster can''t read, up to 1,000.'}
+        disputed: {type: array, items: {type: string}, description: Lists the titles that the status names as disputed after the restore.}
+        disputed_settings: {type: array, items: {type: string}, description: 'Lists the webhooks and profiles that the cluster and the backup had each changed, in an unknown order.'}
         unsearched: {type: string, description: 'Says why the archive could not be listed for segments that were evicted after the backup, or why another cluster''s objects could not be copied.'}
         new_token: {type: boolean, description: And `new_keys` say that the backup had later rotations.}
         new_keys: {type: boolean}

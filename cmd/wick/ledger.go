@@ -2,6 +2,7 @@ package main
 
 import (
 	"bufio"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -46,8 +47,12 @@ func runBackup(cmd *cobra.Command, args []string, client *api.Client) error {
 	if info, err := os.Stat(args[0]); err == nil && !info.Mode().IsRegular() {
 		return fmt.Errorf("%s is not a regular file", args[0])
 	}
-	folder := filepath.Dir(args[0])
-	file, err := renameio.NewPendingFile(args[0], renameio.WithTempDir(folder), renameio.WithPermissions(0o600))
+	target, err := followLinks(args[0])
+	if err != nil {
+		return err
+	}
+	folder := filepath.Dir(target)
+	file, err := renameio.NewPendingFile(target, renameio.WithTempDir(folder), renameio.WithPermissions(0o600))
 	if err != nil {
 		return fmt.Errorf("can't write in %s: %w", folder, err)
 	}
@@ -78,6 +83,28 @@ func runBackup(cmd *cobra.Command, args []string, client *api.Client) error {
 	}
 	fmt.Fprintf(cmd.OutOrStdout(), "Wrote %s: %s, %s.\n", args[0], count(check.TitleCount(), "title"), count(int(check.Records()), "segment"))
 	return nil
+}
+
+// followLinks gives the file that a path leads to, which need not exist yet. A rename onto the path itself would replace a link.
+func followLinks(path string) (string, error) {
+	const maxLinks = 40 // as Linux has it
+	for range maxLinks {
+		folder, name := filepath.Split(path)
+		folder, err := filepath.EvalSymlinks(cmp.Or(folder, "."))
+		if err != nil {
+			return "", fmt.Errorf("can't write in %s: %w", filepath.Dir(path), err)
+		}
+		target, _ := os.Readlink(path) // which fails for all but a link
+		switch {
+		case target == "":
+			return filepath.Join(folder, name), nil
+		case filepath.IsAbs(target):
+			path = target
+		default:
+			path = folder + "/" + target // not cleaned, since a ".." may follow a link
+		}
+	}
+	return "", fmt.Errorf("%s is one of too many symbolic links", path)
 }
 
 func syncFolder(path string) error {
@@ -141,6 +168,9 @@ func runRestore(cmd *cobra.Command, args []string, client *api.Client) error {
 	}
 	list := func(ids []string, what string) { say(len(ids) > 0, "%s: %s.", what, names(ids, true)) }
 	list(result.Sealed, "The backup was made with another cluster file, so these titles lack their sources' passwords or signatures. Import them again")
+	list(result.Unkeyed, `This cluster can't read the keys of these titles, so they don't play. Give the keys again with "wick catalog protect"`)
+	list(result.Disputed, `These titles need a decision, as "wick status" explains`)
+	list(result.DisputedSettings, "The cluster and the backup had each changed these. A removal acts, and otherwise the cluster's stays")
 	list(result.Restricted, "Withdrawn, released, deleted or dated as in the backup")
 	say(result.Foreign, "The backup is not known to be this cluster's, so it only withdrew what it has deleted.")
 	list(result.LeftOut, "The backup has other media for these titles. The cluster's stays, until an import with --replace says otherwise")

@@ -17,7 +17,8 @@ import (
 //
 // The nonces show such a fork: both logs go on within a term, with different decisions. So a ledger keeps the
 // first eight bytes of every nonce for good, as the decision's name. Names can still be missing: versions before 6
-// forgot all but the latest, and a disk's file has only those. A term counts as shared only if names prove it.
+// forgot all but the latest, and a disk's file has only those. A term counts as shared only if names prove it,
+// or if a backup has no restriction that the ledger lacks.
 
 // Nonces is the end of a log's list of nonces. Of each it has the first eight bytes, as a term's name does.
 type Nonces struct {
@@ -160,6 +161,9 @@ func (l *Ledger) PartFrom(other *Ledger) error {
 	if fork == (merge.Fork{}) {
 		return err
 	}
+	if isOlder, err := l.isOnlyOlder(nonces, other); isOlder || err != nil {
+		return err
+	}
 	b := l.db.newBatch(0)
 	err = each(l.db, []byte{spaceTrail}, []byte{spaceTrail + 1}, func(key, value []byte) (bool, error) {
 		f := fields{rest: value}
@@ -170,4 +174,41 @@ func (l *Ledger) PartFrom(other *Ledger) error {
 		return true, f.err
 	})
 	return errors.Join(err, b.commit())
+}
+
+// isOnlyOlder reports whether a backup whose names the ledger has forgotten may be taken for its past. That holds if
+// the ledger has each of the backup's decisions about restrictions and credentials, or a later one. Had the logs
+// forked, the backup would have some from its own branch.
+func (l *Ledger) isOnlyOlder(nonces Nonces, later *Ledger) (_ bool, err error) {
+	if next, err := later.firstDifference(nonces); !next.unknown || err != nil {
+		return false, err
+	}
+	backup, err := l.View()
+	if err != nil {
+		return false, err
+	}
+	defer func() { err = errors.Join(err, backup.Close()) }()
+	own, err := later.View()
+	if err != nil {
+		return false, err
+	}
+	defer func() { err = errors.Join(err, own.Close()) }()
+
+	order := merge.NewOrder(own.Trail)
+	for id, err := range backup.IDs() {
+		was, backupErr := backup.Restrictions(id)
+		now, ownErr := own.Restrictions(id)
+		if err := errors.Join(err, backupErr, ownErr); err != nil || !now.HasRestrictionsOf(was, order) {
+			return false, err
+		}
+	}
+	was, backupErr := backup.Credentials()
+	now, err := own.Credentials()
+	isOlder := order.Past(own.Head).Covers(backup.Head)
+	for name, value := range was {
+		if KindOf(name).Merge != BySerial && !now[name].Includes(value, order) {
+			isOlder = false
+		}
+	}
+	return isOlder, errors.Join(backupErr, err)
 }

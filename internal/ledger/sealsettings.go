@@ -1,18 +1,6 @@
 package ledger
 
-import (
-	"bytes"
-	"slices"
-	"strings"
-)
-
-// secretPrefixes begin the settings whose values a backup must not show.
-var secretPrefixes = []string{WrappingPrefix, SigningPrefix, WebhookPrefix}
-
-// IsSecret reports whether a backup has a setting's value sealed.
-func IsSecret(name string) bool {
-	return slices.ContainsFunc(secretPrefixes, func(prefix string) bool { return strings.HasPrefix(name, prefix) })
-}
+import "bytes"
 
 // SealSetting gives a secret setting's value in a form that only the cluster can read.
 type SealSetting func(name string, value []byte) []byte
@@ -29,7 +17,7 @@ func (s settingSealer) next() (key, value []byte, ok bool) {
 	for ok && isMergedSecret(key) {
 		key, value, ok = s.cursor.next()
 	}
-	if ok && key[0] == spaceSetting && IsSecret(string(key[1:])) {
+	if ok && key[0] == spaceSetting && KindOf(string(key[1:])).Secret {
 		value = s.seal(string(key[1:]), value)
 	}
 	return key, value, ok
@@ -37,5 +25,5 @@ func (s settingSealer) next() (key, value []byte, ok bool) {
 
 func isMergedSecret(key []byte) bool {
 	name, isCredential := bytes.CutPrefix(key, mergedCredentialKey(""))
-	return isCredential && IsSecret(string(name))
+	return isCredential && KindOf(string(name)).Secret
 }

@@ -16,6 +16,8 @@ const (
 	RevokedPrefix = "revoked/"
 	// SurvivorsPrefix and a node's id say that the node has copies from a lost ledger, which have no records yet.
 	SurvivorsPrefix = "survivors/"
+	// SuspectPrefix and a track's name say that a node which erred has worked on it. The value is that node's id.
+	SuspectPrefix = "suspect/"
 	// ProfilePrefix and a name hold a ladder that titles can be imported with.
 	ProfilePrefix = "profile/v1/"
 	// PrewarmPaused stops background prewarm.

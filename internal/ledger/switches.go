@@ -23,18 +23,6 @@ const (
 	WebhookPrefix = "webhook/"
 )
 
-// CredentialPrefixes lists them all.
-var CredentialPrefixes = []string{TokenPrefix, SigningPrefix, WrappingPrefix, WebhookPrefix, RevokedPrefix}
-
-func isCredential(name string) bool {
-	return slices.ContainsFunc(CredentialPrefixes, func(prefix string) bool { return strings.HasPrefix(name, prefix) })
-}
-
-func isSwitch(name string) bool {
-	prefixes := []string{WarmPrefix, ProfilePrefix, DrainPrefix, RemovedPrefix, PrewarmPaused, TokenPrefix, SigningPrefix, WrappingPrefix, WebhookPrefix, RevokedPrefix}
-	return name == ReadLease || slices.ContainsFunc(prefixes, func(prefix string) bool { return strings.HasPrefix(name, prefix) })
-}
-
 func switchKey(name string) []byte { return append([]byte{spaceSwitch}, name...) }
 
 // Switched is the index at which a switch was last decided, or zero.

@@ -114,7 +114,7 @@ func keysOf(c cursor) iter.Seq[[]byte] {
 	}
 }
 
-// Credentials gives the tokens and keys, those that were revoked too. A view gives them only once.
+// Credentials gives the settings that are merged by their stamps, those that were removed too. A view gives them only once.
 func (v *View) Credentials() (merge.Credentials, error) {
 	decided := oldCredentialIndexes(v.settings)
 	for name := range v.settings {
@@ -129,7 +129,7 @@ func (v *View) Credentials() (merge.Credentials, error) {
 	}
 	credentials := merge.Credentials{}
 	for _, name := range slices.Sorted(maps.Keys(decided)) {
-		if !isCredential(name) || name == SigningPrefix {
+		if !KindOf(name).isStamped() || name == SigningPrefix {
 			continue
 		}
 		brought, _, err := lookup(v.db, mergedCredentialKey(name), decodeAs[mergedCredential])

@@ -24,7 +24,7 @@ import (
 const mergePoll = 5 * time.Millisecond
 
 func (n *node) holdReadLease() {
-	credentials := append([]string{admin.AuthoritiesSetting}, ledger.CredentialPrefixes...)
+	credentials := append([]string{admin.AuthoritiesSetting}, ledger.CredentialPrefixes()...)
 	n.readLease = readlease.New(readlease.Config{Self: n.Self, Consensus: n.consensus, Ledger: n.ledger, Commit: n.commit.Commit, Credentials: credentials}, n.net)
 	n.spawn(n.readLease.Run)
 }

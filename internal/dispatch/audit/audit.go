@@ -12,6 +12,7 @@ package audit
 import (
 	"context"
 	"log/slog"
+	"maps"
 	"math/rand/v2"
 	"sync"
 	"time"
@@ -78,6 +79,18 @@ func New(c Config) *Auditor {
 		a.noteChecked(time.Now())
 	}
 	return a
+}
+
+// Inherit takes over what an earlier Auditor of the same process knew, once that has stopped. Call it before Run.
+// A worker that joins again has a new id, and is still the same machine.
+func (a *Auditor) Inherit(earlier *Auditor) {
+	earlier.mu.Lock()
+	defer earlier.mu.Unlock()
+	maps.Copy(a.tracks, earlier.tracks)
+	a.erred = earlier.erred
+	if a.erred != "" {
+		close(a.guilty)
+	}
 }
 
 // Run has samples checked until ctx ends.

@@ -36,6 +36,8 @@ type Source struct {
 	Walk iter.Seq2[Title, error]
 	// Foreign says that it may be another cluster's, so its tombstones only withdraw, and its credentials count for nothing.
 	Foreign bool
+	// Stranger says that it is known to be another cluster's. Of a title that the ledger has, only its deletion counts.
+	Stranger bool
 	// Vouched says that its tombstones from before release 0.4, which have neither content nor a stamp, are of this ledger's revisions.
 	Vouched bool
 	// Awaited says that a recovery waits for it. Even a Foreign one's tombstones then bar the revisions that the ledger lacks.
@@ -124,7 +126,7 @@ func Join(a, b State) State {
 	return joined
 }
 
-// Credentials has the settings of tokens and keys, by name. An empty value is a revocation.
+// Credentials has the settings of tokens, keys, webhooks and profiles, by name. An empty value is a removal.
 type Credentials = map[string]Value[Secret]
 
 // JoinCredentials gives all that either side knows of tokens and keys.
@@ -229,6 +231,12 @@ func (t Title) Living(content Content) (Revision, bool) {
 // Restrictions is the part of the title that takes something away, or gives it back.
 func (t Title) Restrictions() Title {
 	return Title{ID: t.ID, Tombstones: t.Tombstones, RestrictedFiles: t.RestrictedFiles, Access: t.Access, From: t.From, Until: t.Until, Protection: t.Protection, Held: t.Held}
+}
+
+// HasRestrictionsOf reports whether the title has each of another's decisions about who may play it, or a later one.
+func (t Title) HasRestrictionsOf(other Title, order *Order) bool {
+	hasDates := t.From.Includes(other.From, order) && t.Until.Includes(other.Until, order)
+	return hasDates && t.Access.Includes(other.Access, order) && t.Protection.Includes(other.Protection, order)
 }
 
 // IsEmpty reports whether nothing is known about the title.

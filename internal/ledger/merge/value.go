@@ -46,6 +46,16 @@ func (v Value[T]) Has(value T) bool {
 	return slices.ContainsFunc(v, func(d Decision[T]) bool { return d.Value == value })
 }
 
+// Includes reports whether each decision of another value is one of these by its stamp, or came before one.
+func (v Value[T]) Includes(other Value[T], order *Order) bool {
+	for _, earlier := range other {
+		if !slices.ContainsFunc(v, func(d Decision[T]) bool { return d.Stamp == earlier.Stamp || order.Follows(d.Stamp, earlier.Stamp) }) {
+			return false
+		}
+	}
+	return true
+}
+
 // Disputed reports whether the surviving decisions disagree.
 func (v Value[T]) Disputed() bool {
 	return slices.ContainsFunc(v, func(d Decision[T]) bool { return d.Value != v[0].Value })

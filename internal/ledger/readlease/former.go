@@ -63,7 +63,7 @@ func (k *Keeper) keepEndingLeases(ctx context.Context) {
 
 func (k *Keeper) endLeases(ctx context.Context) error {
 	former := k.formerHolders()
-	if len(former) == 0 {
+	if len(former) == 0 || k.Ledger.AwaitsRestore(k.Consensus.History()) { // whose backup may know of a longer lease
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)

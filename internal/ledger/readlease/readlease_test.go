@@ -334,9 +334,24 @@ func TestNodesThatARecoveryGaveUpAreWaitedForOnce(t *testing.T) {
 		c.elect(3)
 		require.InDelta(t, DefaultLength, c.takeDown(withdrawal), float64(tolerance))
 
+		c.commit(ledger.Command{Settings: []ledger.Setting{ledger.Reopen(c.nodes[3].History())}})
 		time.Sleep(2 * endEvery)
 		c.elect(4)
 		require.Zero(t, c.takeDown(revocation), "the ledger says that their leases have ended")
+	})
+}
+
+func TestNodesThatWereGivenUpAreWaitedForAsLongAsTheBackupSays(t *testing.T) {
+	simulate(t, member.Newest, func(t *testing.T, c *cluster) {
+		recovered, long := member.NewHistory(true).GivingUpNodes(), Length{Current: 4 * DefaultLength}
+		c.change(func() { c.history = recovered })
+		began := time.Now()
+		c.elect(2)
+		time.Sleep(2 * DefaultLength)
+		c.elect(3)
+		c.commit(ledger.Command{Settings: []ledger.Setting{long.Setting(), ledger.Reopen(recovered)}})
+		c.takeDown(withdrawal)
+		require.GreaterOrEqual(t, time.Since(began), long.Current)
 	})
 }
 

@@ -51,8 +51,11 @@ func Run(ctx context.Context, cfg Config) error {
 	monitor := newMonitor(cfg.Listener)
 	defer monitor.close()
 	s, err := join(ctx, cfg, nil)
+	var auditor *audit.Auditor
 	for err == nil {
+		s.auditor = auditor
 		err = s.run(ctx, monitor)
+		auditor = s.auditor
 		if !errors.Is(err, directory.ErrStartOver) {
 			break
 		}
@@ -72,6 +75,7 @@ type session struct {
 	cluster *directory.Follower
 	members *rendezvous.Nodes
 	metrics *prometheus.Registry
+	auditor *audit.Auditor // until it runs, that of the session before
 }
 
 func (s *session) run(ctx context.Context, monitor *monitor) error {
@@ -90,6 +94,10 @@ func (s *session) run(ctx context.Context, monitor *monitor) error {
 	defer encoder.Close()
 
 	auditor := audit.New(audit.Config{Members: s.members, CheckFirst: true, Log: s.Log})
+	if s.auditor != nil {
+		auditor.Inherit(s.auditor)
+	}
+	s.auditor = auditor
 	copies := client.New(life, client.Config{
 		Self: s.net.Self(), Net: s.net, Up: s.cluster.Up, Room: s.cluster.Room, Draining: s.cluster.Draining,
 		Traffic: transfer.NewTraffic(), Shunned: &transfer.Shunned{}, Metrics: transfer.NewMetrics(s.metrics),

@@ -7,15 +7,18 @@ import (
 	"io"
 	"net/http"
 	"path/filepath"
+	"strings"
 	"sync"
 	"time"
 
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/ledger/readlease"
+	"github.com/wick-cluster/wick/internal/media"
 	"github.com/wick-cluster/wick/internal/operate/admin/backup"
 	"github.com/wick-cluster/wick/internal/operate/admin/roster"
 	"github.com/wick-cluster/wick/internal/operate/api"
 	"github.com/wick-cluster/wick/internal/operate/clusterfile"
+	"github.com/wick-cluster/wick/internal/serve/drm"
 	"github.com/wick-cluster/wick/internal/sleep"
 )
 
@@ -105,6 +108,10 @@ func (h *backupHandler) mergeBackup(ctx context.Context, b *backup.Backup) (_ ap
 		return api.RestoreResult{}, refusal(http.StatusConflict, "title %s has other media in the backup than in the cluster, and the backup is "+
 			"not known to be this cluster's, so nothing was restored: restore it before any import", plan.Unrelated)
 	}
+	if reused := restore.ReusedIDs(h.Consensus.Members()); len(reused) > 0 {
+		return api.RestoreResult{}, refusal(http.StatusConflict, "the backup has removed other machines under the ids of these members, so nothing was restored: %s. "+
+			"Remove them, restore, and join their machines again", strings.Join(reused, ", "))
+	}
 	defer func() {
 		if err != nil {
 			go h.abandonRestore()
@@ -124,8 +131,7 @@ func (h *backupHandler) mergeBackup(ctx context.Context, b *backup.Backup) (_ ap
 			return *result, err
 		}
 	}
-	result.LeftOut, err = plan.LeftOut(h.Ledger)
-	if err != nil {
+	if err := h.nameTitles(plan, result); err != nil {
 		return *result, err
 	}
 	if err := restore.Records(); err != nil {
@@ -141,6 +147,22 @@ func (h *backupHandler) mergeBackup(ctx context.Context, b *backup.Backup) (_ ap
 	}
 	h.Log.Info("backup restored", "titles", result.Titles, "segments", result.Segments, "conflicts", result.Conflicts)
 	return *result, nil
+}
+
+// nameTitles lists those that need the operator after a merge.
+func (h *backupHandler) nameTitles(plan *backup.Plan, result *api.RestoreResult) error {
+	disputed, disputedErr := h.Ledger.Disputed(maxDisputed)
+	for _, id := range disputed {
+		result.Disputed = append(result.Disputed, string(id))
+	}
+	vault := drm.NewVault(h.Ledger)
+	result.Unkeyed = plan.Unkeyed(func(keys media.Protection) bool {
+		_, err := vault.Unwrap(keys)
+		return err == nil
+	})
+	var err error
+	result.LeftOut, err = plan.LeftOut(h.Ledger)
+	return errors.Join(disputedErr, err)
 }
 
 // abandonRestore lets eviction go on after a restore that failed. It keeps trying, since the cause may be a lost majority.

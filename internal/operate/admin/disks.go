@@ -27,9 +27,8 @@ const (
 	// mergeDiskTimeout is how long a member that has just gone down holds up the end of a recovery.
 	mergeDiskTimeout = 10 * time.Second
 
-	diskPatience = time.Second
-	diskRetry    = 250 * time.Millisecond
-	diskRest     = 4 // times as long as the last write took, so that an import of many dates costs little
+	diskRetry = 250 * time.Millisecond
+	diskRest  = 4 // times as long as the last write took, so that an import of many dates costs little
 )
 
 // keepDecisions keeps the node's file and its ledger in step until ctx ends.
@@ -75,20 +74,6 @@ func (m *merger) awaitOwnDisk() error {
 		return nil
 	}
 	return m.mergeOwnDisk(m.Life)
-}
-
-// writeOwnDisk puts a takedown in this node's file before it returns, unless the disk is failing.
-// The other nodes write theirs at the same time, and nobody waits for them.
-func (m *merger) writeOwnDisk() {
-	written := make(chan struct{})
-	go func() {
-		defer close(written)
-		_ = m.Decisions.Update(m.Ledger) // keepDecisions tries again
-	}()
-	select {
-	case <-written:
-	case <-time.After(diskPatience):
-	}
 }
 
 // mergeOwnDisk returns nil once the ledger has all of this node's file.
@@ -145,6 +130,9 @@ func (m *merger) serveDiskToPeers() {
 	peer.HandleCall(m.Net, mergeDiskPath, func(_ context.Context, _ member.ID, _ struct{}) (struct{}, error) {
 		return struct{}{}, m.awaitOwnDisk()
 	})
+	peer.HandleCall(m.Net, writeDiskPath, func(ctx context.Context, _ member.ID, _ struct{}) (struct{}, error) {
+		return struct{}{}, m.writeOwnDisk(ctx)
+	})
 }
 
 // mergeDisks is current, for a change that may end a recovery.
@@ -168,7 +156,7 @@ func (m *merger) mergeDisks(ctx context.Context) error {
 func (m *merger) mergeDiskOf(ctx context.Context, node member.ID) error {
 	ctx, cancel := context.WithTimeout(ctx, mergeDiskTimeout)
 	defer cancel()
-	err := m.Net.Call(ctx, node, mergeDiskPath, struct{}{}, new(struct{}))
+	err := m.callPeer(ctx, node, mergeDiskPath, struct{}{}, new(struct{}))
 	if !m.Coordinator.View().Up.Has(node) {
 		return nil // it is down, or follows another history
 	}

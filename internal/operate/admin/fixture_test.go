@@ -88,6 +88,12 @@ func newFollowerFrom(t *testing.T, first []byte) *follower {
 		Scratch:        f.scratch,
 		Log:            slog.New(slog.DiscardHandler),
 	})
+	f.handler.merger.callPeer = func(ctx context.Context, to member.ID, path string, request, reply any) error {
+		if path == writeDiskPath { // every takedown asks, and no connection may belong to a test's bubble
+			return nil
+		}
+		return f.handler.Net.Call(ctx, to, path, request, reply)
+	}
 	f.commits = commit.New(leaderOf{f}, f.peers.Net(1), f.leader)
 	// The client makes a channel at its first use, which must not belong to a test's bubble.
 	require.NoError(t, f.commits.AtLeader(t.Context(), func(context.Context, member.ID) error { return nil }))

@@ -61,7 +61,7 @@ func (h *nodeHandler) removeNode(r *http.Request) (api.None, error) {
 		_, err = h.submit(r.Context(), func(cmd *ledger.Command) error { return h.signer.addKeyRotation(cmd, api.DefaultKeyGrace) })
 	}
 	if err == nil {
-		h.merger.writeOwnDisk()
+		h.merger.writeDisks(r.Context())
 	}
 	return reply, err
 }

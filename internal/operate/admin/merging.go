@@ -2,8 +2,10 @@ package admin
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"maps"
+	"path"
 	"slices"
 	"strings"
 
@@ -12,6 +14,7 @@ import (
 	"github.com/wick-cluster/wick/internal/ledger/merge"
 	"github.com/wick-cluster/wick/internal/operate/admin/backup"
 	"github.com/wick-cluster/wick/internal/operate/api"
+	"github.com/wick-cluster/wick/internal/operate/webhook"
 	"github.com/wick-cluster/wick/internal/serve/signing"
 )
 
@@ -27,7 +30,8 @@ type merging struct {
 // merger brings into the ledger the decisions that only a backup or a node's disk remembers.
 type merger struct {
 	*decider
-	signer *signingHandler
+	signer   *signingHandler
+	callPeer func(ctx context.Context, to member.ID, path string, request, reply any) error
 }
 
 // merge commits, as one change, all that a source knows of titles and credentials and the ledger lacks.
@@ -71,37 +75,71 @@ func (m *merger) mergeCredentials(cmd *ledger.Command, source merging, order *me
 	incoming := source.credentials(own, order)
 	for _, name := range slices.Sorted(maps.Keys(incoming)) {
 		joined := own[name].Join(incoming[name], order)
-		present, _ := m.Ledger.Setting(name)
-		_, token, isNamed := parseNamedSetting(name)
-		setting := ledger.Setting{Name: name, Value: []byte(joined[0].Value)}
 		switch {
-		case strings.HasPrefix(name, signing.SettingPrefix):
-			if len(setting.Value) > 0 {
-				keys = append(keys, setting)
+		case ledger.KindOf(name).Merge == ledger.BySerial:
+			if joined[0].Value != "" {
+				keys = append(keys, ledger.Setting{Name: name, Value: []byte(joined[0].Value)})
 			}
-			continue
-		case slices.Equal(joined, own[name]):
-			continue
-		case isNamed && source.stale && string(setting.Value) != string(present) && !joined.Has(""):
-			result.LostTokens = append(result.LostTokens, token)
-			setting.Value, joined = nil, joined.Join(merge.Decided(joined[0].Stamp, merge.Secret("")), order)
-		case isNamed && joined.Disputed(), isNamed && joined.Has(""):
-			setting.Value = nil
-		case name == tokenSetting && joined.Disputed():
-			// No admin token is known to be the latest, and each may be the one that another was meant to revoke.
-			_, setting = m.drawToken(nil)
+		case !slices.Equal(joined, own[name]):
+			news[name] = m.withoutStaleToken(name, joined, source, order, result)
+			cmd.Settings = append(cmd.Settings, m.settle(name, news[name], result)...)
 		}
-		if isNamed && present != nil && setting.Value == nil {
-			result.Revoked = append(result.Revoked, token)
-		}
-		if name == tokenSetting && string(setting.Value) != string(present) {
-			result.NewToken = true
-		}
-		news[name], cmd.Settings = joined, append(cmd.Settings, setting)
 	}
 	rotations, err := m.mergeKeys(keys)
 	cmd.Settings, result.NewKeys = append(cmd.Settings, rotations...), len(rotations) > 0
 	return news, err
+}
+
+// withoutStaleToken revokes a named token that only a stale source has.
+func (m *merger) withoutStaleToken(name string, joined merge.Value[merge.Secret], source merging, order *merge.Order, result *api.RestoreResult) merge.Value[merge.Secret] {
+	present, _ := m.Ledger.Setting(name)
+	_, token, isNamed := parseNamedSetting(name)
+	isNew := string(joined[0].Value) != string(present) && !joined.Has("")
+	if !isNamed || !source.stale || !isNew {
+		return joined
+	}
+	result.LostTokens = append(result.LostTokens, token)
+	return joined.Join(merge.Decided(joined[0].Stamp, merge.Secret("")), order)
+}
+
+// settle gives the settings that act for the standing decisions about one, and notes what the operator must hear of.
+func (m *merger) settle(name string, joined merge.Value[merge.Secret], result *api.RestoreResult) []ledger.Setting {
+	present, _ := m.Ledger.Setting(name)
+	rule := ledger.KindOf(name).Merge
+	setting := ledger.Setting{Name: name, Value: []byte(joined.Prefer(merge.Secret(present)))}
+	bothRevoked := rule == ledger.BothRevoked && joined.Disputed()
+	if bothRevoked || joined.Has("") {
+		setting.Value = nil
+	}
+	if rule == ledger.RemovalWins && joined.Disputed() {
+		kind, _, _ := strings.Cut(name, "/")
+		result.DisputedSettings = append(result.DisputedSettings, kind+" "+path.Base(name))
+	}
+
+	if _, token, isNamed := parseNamedSetting(name); isNamed && present != nil && setting.Value == nil {
+		result.Revoked = append(result.Revoked, token)
+	}
+	if name == tokenSetting && !m.givesAdminToken(setting) {
+		_, setting = m.drawToken(nil)
+	}
+	if name == tokenSetting && string(setting.Value) != string(present) {
+		result.NewToken = true
+	}
+	for _, hook := range webhook.All(m.Ledger) {
+		if hook.Setting().Name == name && setting.Value == nil {
+			return hook.Removal(m.Ledger)
+		}
+	}
+	return []ledger.Setting{setting}
+}
+
+// givesAdminToken is false for a setting that is revoked, or whose token was derived from a secret that has ended.
+func (m *merger) givesAdminToken(setting ledger.Setting) bool {
+	var tokens adminTokens
+	if json.Unmarshal(setting.Value, &tokens) != nil {
+		return false
+	}
+	return len(tokens.Hash) > 0 || m.Cluster.Shared
 }
 
 // credentials adds the revocations that the source implies. If it has replaced the ledger's admin token, whoever
@@ -109,7 +147,8 @@ func (m *merger) mergeCredentials(cmd *ledger.Command, source merging, order *me
 func (m merging) credentials(own merge.Credentials, order *merge.Order) merge.Credentials {
 	all := merge.Credentials{}
 	maps.Copy(all, m.Credentials)
-	replacesAdmin := !slices.Equal(own[tokenSetting].Join(all[tokenSetting], order), own[tokenSetting])
+	isNew := func(d merge.Decision[merge.Secret]) bool { return !own[tokenSetting].Has(d.Value) }
+	replacesAdmin := slices.ContainsFunc(own[tokenSetting].Join(all[tokenSetting], order), isNew)
 	revokesUnknown := m.unrecorded || replacesAdmin
 	for name := range own {
 		_, _, isNamed := parseNamedSetting(name)

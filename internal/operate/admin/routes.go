@@ -38,7 +38,7 @@ func newHandlers(d *decider) (h handlers) {
 	keys := &contentKeys{decider: d, vault: vault}
 	h.catalog = &titleHandler{view: d.view, vault: vault}
 	h.signer = &signingHandler{decider: d, catalog: h.catalog}
-	h.merger = &merger{decider: d, signer: h.signer}
+	h.merger = &merger{decider: d, signer: h.signer, callPeer: d.Net.Call}
 	h.takedowns = &takedowns{view: d.view, merger: h.merger}
 
 	h.ladders = &profileHandler{decider: d}

@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"net/http"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
@@ -66,7 +67,9 @@ func (t *takedowns) onceItHolds(ctx context.Context, reply any) (any, error) {
 }
 
 func (t *takedowns) awaitTakedown(ctx context.Context) (unconfirmed api.Unconfirmed, err error) {
-	t.merger.writeOwnDisk()
+	var disks sync.WaitGroup
+	defer disks.Wait()
+	disks.Go(func() { t.merger.writeDisks(ctx) })
 	nodes, err := t.ReadLease.AwaitTakedown(ctx)
 	if err != nil {
 		return unconfirmed, refusal(http.StatusServiceUnavailable, "the change was made, but may not hold on every node yet, so repeat it: %v", err)

@@ -252,6 +252,12 @@ type RestoreResult struct {
 	Revoked    []string `json:"revoked,omitempty"`
 	// LostTokens lists the title tokens that only the backup has, and which may have been revoked since.
 	LostTokens []string `json:"lost_tokens,omitempty"`
+	// Unkeyed lists the restored titles whose content keys this cluster can't read, up to 1,000.
+	Unkeyed []string `json:"unkeyed,omitempty"`
+	// Disputed lists the titles that the status names as disputed after the restore.
+	Disputed []string `json:"disputed,omitempty"`
+	// DisputedSettings lists the webhooks and profiles that the cluster and the backup had each changed, in an unknown order.
+	DisputedSettings []string `json:"disputed_settings,omitempty"`
 	// Unsearched says why the archive could not be listed for segments that were evicted after the backup, or why
 	// another cluster's objects could not be copied.
 	Unsearched string `json:"unsearched,omitempty"`

@@ -59,6 +59,7 @@ func TestAnErasureLeavesNoVersionOrSaysSo(t *testing.T) {
 
 func TestAGatewaysOwn404DoesNotCountAsAnErasure(t *testing.T) {
 	front := buckettest.Start(t).Front(t, 0)
+	front.Put("first", []byte("x")) // which can take a new server longer than a probe waits
 	earlier := ledger.Archive{Folder: "s3://" + buckettest.Bucket + "/earlier/"}
 	for _, folder := range []ledger.Archive{earlier, {Folder: "s3://another-bucket/earlier/"}} {
 		a := New(Config{History: func() member.History { return 1 }, Connect: front.Connect, Net: peertest.New(t, 1).Net(1)})

@@ -180,6 +180,11 @@ func (f *File) load() error {
 	f.foreign = !ownsOldDeletions(f.store, f.history)
 	f.oldCredentials = len(file.frames) == 0 && old.State.Credentials != nil
 	f.take(append([]frame{old}, file.frames...))
+	if old.State.Credentials != nil {
+		// Release 0.4 has run here since the frames were written, and its note has the later word. It has forgotten
+		// their nonces too, which would pass for a fork.
+		f.summary.nonces = ledger.Nonces{}
+	}
 	if file.whole && !f.hasOld {
 		f.size, f.base = file.size, file.size
 	}

@@ -303,3 +303,22 @@ func FuzzFrames(f *testing.F) {
 		require.Len(t, again.frames, len(frames))
 	})
 }
+
+func TestAFileFromBeforeARollbackIsNoFork(t *testing.T) {
+	l, store := ledger.OpenMemory(), new(decisionstest.Store)
+	decideForgetfully := func() {
+		entry := ledger.Command{Nonce: []byte(rand.Text())}.Encode()
+		entry[len("wl")] = byte(member.Version5)
+		_, err := l.Apply(l.Applied()+1, 1, entry)
+		require.NoError(t, err)
+	}
+	decideForgetfully()
+	require.NoError(t, Open(store, 1).Update(l))
+	for range 32_768 + 10 {
+		decideForgetfully()
+	}
+	head, err := l.Head()
+	require.NoError(t, err)
+	writeOld(t, store, oldRestricted, map[int]any{1: map[string]member.LogIndex{fmt.Sprintf("%016x", uint64(head.TermID)): head.Index}})
+	require.False(t, Open(store, 1).Unmerged(l))
+}

@@ -17,8 +17,7 @@ import (
 )
 
 const (
-	// prefix and a track's name make the name of its setting, whose value is the id of the node that erred.
-	prefix = "suspect/"
+	prefix = ledger.SuspectPrefix
 	// maxDropped bounds the stale settings that one command deletes.
 	maxDropped = 1024
 )

@@ -127,9 +127,10 @@ func TestMergeNeverChangesAHash(t *testing.T) {
 }
 
 func TestOtherMediaUnderOneIDIsLeftOut(t *testing.T) {
-	live := newCluster(t, time.Hour)
+	live, lost := newCluster(t, time.Hour), newCluster(t, time.Minute, "body")
+	live.origin.Cluster = lost.origin.Cluster
 	want := live.current(t, "a")
-	require.Equal(t, api.RestoreResult{LeftOut: []string{"a"}}, live.merge(t, newCluster(t, time.Minute, "body").backUp(t), keyOf(1)))
+	require.Equal(t, api.RestoreResult{LeftOut: []string{"a"}}, live.merge(t, lost.backUp(t), keyOf(1)))
 	require.Equal(t, want, live.current(t, "a"))
 	require.Zero(t, live.Records())
 }

@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/ledger"
 )
 
@@ -40,4 +41,20 @@ func TestARestoreKeepsTheTakedownsOfBothBranchesOfOneTerm(t *testing.T) {
 		back.must(t, withdraw("a", false)).merge(t, lost.backUp(t), keyOf(1))
 		require.False(t, back.current(t, "a").Withdrawn, "a release after the restore stands")
 	}
+}
+
+// Version 5 forgot all but its last nonces, so no name shows whether an older backup is of this log or of a fork.
+func TestABackupWhoseNoncesAreForgottenIsAForkOnlyIfItHasNews(t *testing.T) {
+	c := empty()
+	c.version = member.Version5
+	c.must(t, add(sourced("a", "/a"), sourced("b", "/b"))).must(t, withdraw("a", true))
+	older := c.backUp(t)
+	forked := c.resumed(t, c.snapshot(t)).must(t, withdraw("b", true)).backUp(t)
+	c.must(t, withdraw("a", false))
+	for range 32_768 + 10 {
+		c.must(t, ledger.Command{Settings: []ledger.Setting{ledger.Switch(ledger.PrewarmPaused, true)}})
+	}
+	c = c.upgraded(t)
+	require.Empty(t, c.merge(t, older, keyOf(1)).Restricted)
+	require.Contains(t, c.merge(t, forked, keyOf(1)).Restricted, "b")
 }

@@ -233,7 +233,10 @@ func TestAnotherClustersBackupReplacesNoFilm(t *testing.T) {
 	own := sourced("a", "/own")
 	own.Plan.Source.Fingerprint = "own"
 	c := empty().must(t, add(own))
-	require.Equal(t, []string{"a"}, c.merge(t, foreign, keyOf(1)).LeftOut)
+	restore, err := read(t, foreign).Into(c.target(keyOf(1)))
+	require.NoError(t, err)
+	plan, _ := c.takeIn(t, restore.Source)
+	require.EqualValues(t, "a", plan.Unrelated, "so the API refuses it")
 	require.Equal(t, own, *c.current(t, "a"))
 }
 

@@ -72,7 +72,11 @@ func (p *Plan) weigh(incoming merge.Title, view *ledger.View) error {
 	if err := errors.Join(titleErr, err); err != nil {
 		return err
 	}
-	incoming = p.trusted(incoming, own).Join(p.titles[incoming.ID], p.Order)
+	incoming = p.trusted(incoming, own)
+	if p.source.Stranger && len(own.Revisions) > 0 {
+		incoming = p.onlyDeletion(incoming, own)
+	}
+	incoming = incoming.Join(p.titles[incoming.ID], p.Order)
 	if own.KnowsStaging() { // so that the merge waits for rules that know it too
 		incoming.Live = incoming.LiveDecisions()
 	}
@@ -84,6 +88,19 @@ func (p *Plan) weigh(incoming merge.Title, view *ledger.View) error {
 		delete(p.titles, incoming.ID)
 	}
 	return nil
+}
+
+// onlyDeletion gives all that another cluster may say of a title that this one has. It notes if the two have other media.
+func (p *Plan) onlyDeletion(incoming, own merge.Title) merge.Title {
+	for _, d := range slices.Concat(incoming.Current, incoming.Live) {
+		_, theirs := incoming.Living(d.Value)
+		_, ours := own.Living(d.Value)
+		if theirs && !ours && !own.HasTombstone(d.Value) {
+			p.Unrelated = own.ID
+		}
+	}
+	deletions := slices.DeleteFunc(incoming.Access, func(d merge.Decision[merge.Access]) bool { return d.Value != merge.Deleted })
+	return merge.Title{ID: own.ID, Access: deletions}
 }
 
 // trusted takes from a title the tombstones that may not delete, and withdraws it in their place.
@@ -216,6 +233,17 @@ func (p *Plan) LeftOut(l *ledger.Ledger) (ids []string, err error) {
 		}
 	}
 	return ids, nil
+}
+
+// Unkeyed lists the titles to which the plan gives keys that can't be read.
+func (p *Plan) Unkeyed(isReadable func(media.Protection) bool) (ids []string) {
+	for _, id := range slices.Sorted(maps.Keys(p.titles)) {
+		keys := p.titles[id].Availability().Protection
+		if len(p.titles[id].Revisions) > 0 && keys != "" && !isReadable(keys) {
+			note(&ids, id)
+		}
+	}
+	return ids
 }
 
 func note(list *[]string, id media.TitleID) {

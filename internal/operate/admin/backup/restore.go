@@ -75,6 +75,11 @@ func (b *Backup) Into(c Cluster) (*Restore, error) {
 	}
 	c.Key.openSettings(r.Source.Credentials)
 	r.Source.Foreign, r.Source.Awaited = !own, recovering
+	if named && !own && !related {
+		// It may have begun as a copy of this cluster. Without the links of its merges, none of its decisions passes for later than ours.
+		r.Source.Stranger = true
+		r.Source.Trail = slices.DeleteFunc(r.Source.Trail, func(link merge.Link) bool { return link.From.Index != 0 })
+	}
 	trusted := related || recovering
 	r.Source.Vouched = !stamped && trusted
 	if !own { // its ids may be those of other machines here, and its authority is not trusted anyway
@@ -134,6 +139,19 @@ func (b *Backup) addOldRemovals(credentials merge.Credentials, at merge.Stamp) {
 	}
 }
 
+// ReusedIDs lists the members that the backup would take out, though it has removed other machines under their ids.
+// A ledger that went back to snapshots gives ids out again, and a revocation names only an id.
+func (r *Restore) ReusedIDs(members []member.Member) (ids []string) {
+	for _, m := range members {
+		addresses, _ := r.backup.Setting(ledger.RemovedPrefix + m.ID.String())
+		peerAddr, _, known := strings.Cut(string(addresses), " ")
+		if known && peerAddr != m.PeerAddr && r.Source.Credentials[ledger.Revoke(m.ID).Name] != nil {
+			ids = append(ids, m.ID.String())
+		}
+	}
+	return ids
+}
+
 // undecided keeps only a title's revisions, which then give way to the ledger's in everything. It keeps what
 // says how to take them too: which never aired, and which tombstones they have outlived.
 func undecided(title merge.Title) merge.Title {
@@ -170,7 +188,7 @@ func (b *Backup) eachTitle(visit func(merge.Title) (more bool, err error)) (err 
 
 // Records adds the records that the ledger lacks, once the titles are in. It is safe to repeat.
 func (r *Restore) Records() error {
-	if err := r.addProfiles(); err != nil {
+	if err := r.addSettings(); err != nil {
 		return err
 	}
 	if err := errors.Join(r.borrow(r.backup.Archives()...), r.addFolders()); err != nil {
@@ -209,11 +227,16 @@ func (r *Restore) clashes(name media.TitleID) (bool, error) {
 	return kept != nil && own != nil && kept.Content() != own.Content(), errors.Join(keptErr, err)
 }
 
-// addProfiles defines the backup's profiles that the ledger lacks.
-func (r *Restore) addProfiles() (err error) {
+// addSettings adds what belongs with the backup's titles and records, whosever it is: the profiles that this cluster
+// never had, and the list of tracks that may have wrong bytes.
+func (r *Restore) addSettings() (err error) {
 	var cmd ledger.Command
-	for _, setting := range r.backup.Settings(ledger.ProfilePrefix) {
-		if _, defined := r.into.Ledger.Setting(setting.Name); !defined {
+	for _, setting := range r.backup.SettingsUnder(ledger.ProfilePrefix, ledger.SuspectPrefix) {
+		decided, err := r.into.Ledger.Switched(setting.Name)
+		if err != nil {
+			return err
+		}
+		if _, defined := r.into.Ledger.Setting(setting.Name); !defined && decided == 0 {
 			cmd.Settings = append(cmd.Settings, setting)
 		}
 	}

@@ -63,7 +63,7 @@ func hashSecrets(credentials merge.Credentials) {
 	for name, value := range credentials {
 		if isSealed(value) {
 			value[0].Value = value[0].Value[len(sealedMark):sealedHeader]
-		} else if ledger.IsSecret(name) {
+		} else if ledger.KindOf(name).Secret {
 			hash := sha256.Sum256([]byte(value[0].Value))
 			value[0].Value = merge.Secret(hash[:])
 		}

@@ -1,0 +1,70 @@
+package ledger
+
+import "strings"
+
+// SettingKind says how the settings that an operator decides are kept. Each of them is a switch, so a place guards it.
+// Settings of no kind are the nodes' own notes, such as which sources are broken.
+type SettingKind struct {
+	Prefix string
+	// Credential says that the setting gives or takes away access. A node's read lease covers it, and a change of it
+	// is a decision even without a place.
+	Credential bool
+	// Secret has backups seal the value.
+	Secret bool
+	Merge  MergeRule
+}
+
+// MergeRule says what a backup or a disk does to a setting. Under all but NotMerged, the later decision wins. They
+// differ where neither is known to be later.
+type MergeRule int
+
+// The operator is told of every dispute.
+const (
+	NotMerged    MergeRule = iota // it is about the present members, or their work
+	RemovalWins                   // and otherwise the cluster's value stays
+	BothRevoked                   // since each may be the token that the other was meant to revoke
+	BySerial                      // the signing keys have numbers that order them
+	LongerIfNone                  // the cluster takes a backup's longer lease, unless it has a length of its own
+)
+
+// SettingKinds is part of the replicated rules, but for Secret and Merge.
+var SettingKinds = []SettingKind{
+	{Prefix: TokenPrefix, Credential: true, Merge: BothRevoked},
+	{Prefix: SigningPrefix, Credential: true, Secret: true, Merge: BySerial},
+	{Prefix: WrappingPrefix, Credential: true, Secret: true, Merge: RemovalWins},
+	{Prefix: WebhookPrefix, Credential: true, Secret: true, Merge: RemovalWins},
+	{Prefix: RevokedPrefix, Credential: true, Merge: RemovalWins}, // which nothing removes
+	{Prefix: ProfilePrefix, Merge: RemovalWins},
+	{Prefix: ReadLease, Merge: LongerIfNone},
+	{Prefix: WarmPrefix},
+	{Prefix: PrewarmPaused},
+	{Prefix: DrainPrefix},
+	{Prefix: RemovedPrefix},
+}
+
+// KindOf gives the zero kind for a setting that no operator decides.
+func KindOf(name string) SettingKind {
+	for _, kind := range SettingKinds {
+		if strings.HasPrefix(name, kind.Prefix) {
+			return kind
+		}
+	}
+	return SettingKind{}
+}
+
+// isStamped reports whether the setting travels in a merge, with the stamp of its last decision.
+func (k SettingKind) isStamped() bool { return k.Merge != NotMerged && k.Merge != LongerIfNone }
+
+// CredentialPrefixes lists those of the kinds that are credentials.
+func CredentialPrefixes() (prefixes []string) {
+	for _, kind := range SettingKinds {
+		if kind.Credential {
+			prefixes = append(prefixes, kind.Prefix)
+		}
+	}
+	return prefixes
+}
+
+func isCredential(name string) bool { return KindOf(name).Credential }
+
+func isSwitch(name string) bool { return KindOf(name).Prefix != "" }

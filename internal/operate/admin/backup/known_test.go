@@ -1,0 +1,38 @@
+package backup
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wick-cluster/wick/internal/known"
+	"github.com/wick-cluster/wick/internal/ledger"
+	"github.com/wick-cluster/wick/internal/media"
+)
+
+func TestASegmentKeepsItsBytesThoughARecoveryLostItsRecord(t *testing.T) {
+	lost := newCluster(t, time.Minute, "first")
+	next := newCluster(t, time.Minute, "encoded again")
+	next.origin.Cluster = lost.origin.Cluster
+	require.Equal(t, 1, next.merge(t, lost.backUp(t), keyOf(1)).Conflicts)
+	record, _, err := next.Record(media.Key{Title: "a"})
+	require.NoError(t, err)
+	known.Bug(t, func(t require.TestingT) { require.Equal(t, media.Sum([]byte("first")), record.Digest) })
+}
+
+func TestARestoreKeepsTwoOldRevisionsWithOneNumber(t *testing.T) {
+	lost, next := newCluster(t, time.Minute, "body"), newCluster(t, time.Hour)
+	next.origin.Cluster = lost.origin.Cluster
+	result := next.merge(t, lost.backUp(t), keyOf(1))
+	known.Bug(t, func(t require.TestingT) { require.Empty(t, result.LeftOut) })
+}
+
+func TestADeletedTitleDoesNotReturnWithARevisionThatTheDeletionNeverSaw(t *testing.T) {
+	lost := empty().must(t, replaceWith(first))
+	back := lost.rolledBack(t, lost.snapshot(t))
+	backup := lost.must(t, replaceWith(second)).backUp(t)
+	back.must(t, ledger.Command{Delete: []ledger.Deletion{{ID: "a", Whole: true}}}).merge(t, backup, keyOf(1))
+	title := back.current(t, "a")
+	known.Bug(t, func(t require.TestingT) { require.Nil(t, title) })
+}
