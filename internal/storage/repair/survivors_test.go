@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
+	"github.com/wick-cluster/wick/internal/known"
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/media"
 	"github.com/wick-cluster/wick/internal/storage/copies/copiestest"
@@ -108,4 +109,21 @@ func TestABackupThatNamesTheWrongHoldersLosesNothing(t *testing.T) {
 	c.noEncoder = true
 	c.startAll()
 	c.awaitHealth()
+}
+
+// No import brings back the tracks of a lost --reencode, and a node that says it has survivors can't be drained.
+func TestALostRevisionHoldsUpNoDrainOnceItsTitleIsBack(t *testing.T) {
+	c := afterLoss(t, "a", "b", "c")
+	c.startAll()
+	noted := func() []byte {
+		through, _ := c.Ledger.Setting(ledger.SurvivorsPrefix + "n1")
+		return through
+	}
+	require.Eventually(t, func() bool { return noted() != nil }, patience, poll)
+	before := string(noted())
+	plan := media.StandInPlan(copiestest.Length, media.StandIn{Burn: 1, BytesScale: 1})
+	plan.Named, plan.Salt = true, "another"
+	c.Apply(ledger.Command{Titles: []media.Title{{ID: c.segments[0].Key.Title.At(2), Plan: plan}}})
+	require.Eventually(t, func() bool { return string(noted()) != before }, patience, poll)
+	known.Bug(t, func(t require.TestingT) { require.Nil(t, noted()) })
 }
