@@ -191,6 +191,7 @@ type Variant struct {
 	Width, Height int     // of video
 	FrameRate     float64 // of video
 	Channels      int     // of audio
+	Objects       int     // of audio in Atmos
 
 	Edition Edition
 }

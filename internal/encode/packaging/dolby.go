@@ -26,7 +26,7 @@ func (d dolby) variant() media.Variant {
 		_, count := d.Frames(d.plan, index)
 		return int(count)*len(d.Silence) + fmp4.Overhead(int(count))
 	})
-	return media.Variant{Codecs: d.header().Codec(), Bandwidth: peak, AverageBandwidth: peak, Timescale: recipe.AudioRate, Channels: d.Channels}
+	return media.Variant{Codecs: d.header().Codec(), Bandwidth: peak, AverageBandwidth: peak, Timescale: recipe.AudioRate, Channels: d.Channels, Objects: d.Objects}
 }
 
 func (d dolby) join(key media.Key, parts []wire.Output) ([]byte, error) {

@@ -3,8 +3,11 @@ package pool_test
 import (
 	"bytes"
 	"encoding/binary"
+	"fmt"
+	"math/big"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"regexp"
 	"slices"
 	"strconv"
@@ -20,6 +23,7 @@ import (
 	"github.com/wick-cluster/wick/internal/encode/recipe"
 	"github.com/wick-cluster/wick/internal/encode/videotest"
 	"github.com/wick-cluster/wick/internal/media"
+	"github.com/wick-cluster/wick/internal/serve/dash"
 	"github.com/wick-cluster/wick/internal/serve/hls"
 	"github.com/wick-cluster/wick/internal/serve/offer"
 )
@@ -185,4 +189,28 @@ func TestAC3OfAProgramStreamLosesNoFrame(t *testing.T) {
 			assert.True(t, bytes.Contains(frames(path), own[ends:len(own)-ends]))
 		})
 	}
+}
+
+func TestPassedAtmosIsLabelled(t *testing.T) {
+	t.Parallel()
+	// FFmpeg makes no Atmos, so each frame only gets its mark. That pushes out some of the padding of silence.
+	const frameBytes, addbsie = 1536, 53
+	const sixteenObjects = "1" + "000001" + "00000001" + "00010000"
+	frames := contents(t, videotest.Make(t, "a.eac3", "-b:a 384k", "anullsrc=r=48000:cl=5.1(side):d=1"))
+	for frame := range slices.Chunk(frames, frameBytes) {
+		bits := fmt.Sprintf("%0*b", 8*frameBytes, new(big.Int).SetBytes(frame))
+		marked, _ := new(big.Int).SetString((bits[:addbsie] + sixteenObjects + bits[addbsie+1:])[:len(bits)], 2)
+		marked.FillBytes(frame)
+	}
+	e, source := newEncoder(t), filepath.Join(t.TempDir(), "a.mkv")
+	videotest.FFmpeg(t, "-i", muteFilm(t, 1), "-f", "eac3", "-i", written(t, "b.eac3", frames), "-c", "copy", source)
+	plan, notes := probePrepared(t, e, source, recipe.Preparation{})
+
+	head, err := e.Init(plan, plan.Listed[len(plan.Listed)-1].Rendition)
+	require.NoError(t, err)
+	assert.Contains(t, string(head), "dec3\x0c\x00\x20\x0f\x00\x01\x10", notes)
+	tracks, err := offer.Of(&media.Title{Plan: *plan}, e, 0)
+	require.NoError(t, err)
+	assert.Contains(t, string(hls.Master(tracks)), `CHANNELS="16/JOC"`)
+	assert.Contains(t, string(dash.Manifest(tracks)), `EC3_ExtensionComplexityIndex:2018" value="16"`)
 }

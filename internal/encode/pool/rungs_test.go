@@ -17,6 +17,7 @@ import (
 	"github.com/wick-cluster/wick/internal/encode/profile"
 	"github.com/wick-cluster/wick/internal/encode/recipe"
 	"github.com/wick-cluster/wick/internal/encode/videotest"
+	"github.com/wick-cluster/wick/internal/known"
 	"github.com/wick-cluster/wick/internal/media"
 )
 
@@ -330,4 +331,14 @@ func TestAMatrixThatABPictureLoadsHoldsForLaterPictures(t *testing.T) {
 	}
 	const firstB, nextP = 3, 5
 	assert.Equal(t, afterSeek(nextP), afterSeek(firstB))
+}
+
+func TestNoTwoRungsOfTheStandardLadderHaveOneSize(t *testing.T) {
+	t.Parallel()
+	plan := probeAllRungs(t, newEncoder(t), videotest.Make(t, "a.mp4", h264, picture("1280:720", "25", 2)))
+	var heights []int
+	for _, rung := range plan.Ladder() {
+		heights = append(heights, recipeOf(t, plan).Rungs[rung.InRecipe()].Height)
+	}
+	known.Bug(t, func(t require.TestingT) { assert.Equal(t, []int{360, 480, 720}, heights) })
 }

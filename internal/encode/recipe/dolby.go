@@ -10,6 +10,7 @@ type Dolby struct {
 	Enhanced bool   `cbor:"1,keyasint,omitempty"`
 	Config   []byte `cbor:"2,keyasint"` // the content of its dac3 or dec3 box
 	Channels int    `cbor:"3,keyasint"`
+	Objects  int    `cbor:"7,keyasint,omitempty"` // of Atmos
 	// Frames can't be cut, so the nth starts at the title's sample Phase + n × DolbyFrame.
 	Phase int64 `cbor:"4,keyasint,omitempty"`
 	// Crowded says that some frames have the time of the next, which the demuxer of program streams may give them.

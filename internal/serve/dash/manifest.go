@@ -70,6 +70,7 @@ type representation struct {
 	SamplingRate              uint32 `xml:"audioSamplingRate,attr,omitempty"`
 	AudioChannelConfiguration []descriptor
 	EssentialProperty         []descriptor
+	SupplementalProperty      []descriptor
 	SegmentTemplate           template
 }
 
@@ -99,6 +100,12 @@ func Manifest(o offer.Offer) []byte {
 	for _, t := range o.Sound {
 		set, r := newSet(o, t, "audio", "audio/mp4"), newRepresentation(o, t)
 		r.SamplingRate, r.AudioChannelConfiguration = t.Timescale, []descriptor{{channelsScheme, fmt.Sprint(t.Channels)}}
+		if t.Objects > 0 {
+			r.SupplementalProperty = []descriptor{
+				{"tag:dolby.com,2018:dash:EC3_ExtensionType:2018", "JOC"},
+				{"tag:dolby.com,2018:dash:EC3_ExtensionComplexityIndex:2018", fmt.Sprint(t.Objects)},
+			}
+		}
 		set.Role, set.Representation = soundRoles(t, o.Sound), []representation{r}
 		sets = append(sets, set)
 	}

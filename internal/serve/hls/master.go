@@ -157,7 +157,7 @@ func appendGroup(out []byte, o offer.Offer, kind string, g group) []byte {
 		if t.Rendition.Kind() == media.Subtitles {
 			out = fmt.Appendf(out, ",FORCED=%s", yesNo(t.Forced))
 		} else {
-			out = fmt.Appendf(out, `,CHANNELS="%d"`, g.plays(i).Channels)
+			out = fmt.Appendf(out, `,CHANNELS="%s"`, channels(g.plays(i).Variant))
 		}
 		if c := characteristics[t.Role]; c != "" {
 			out = fmt.Appendf(out, ",CHARACTERISTICS=%q", c)
@@ -190,4 +190,12 @@ func yesNo(yes bool) string {
 		return "YES"
 	}
 	return "NO"
+}
+
+// channels counts the objects of Atmos, whose coding is called JOC, in place of its channels.
+func channels(v media.Variant) string {
+	if v.Objects > 0 {
+		return fmt.Sprint(v.Objects, "/JOC")
+	}
+	return fmt.Sprint(v.Channels)
 }

@@ -55,7 +55,7 @@ func describeDolby(found demux.Dolby, r *recipe.Recipe) (*recipe.Dolby, error) {
 	case found.Odd > cutEnds:
 		return nil, errors.New("its channels, its bitrate or its timing change")
 	}
-	dolby := &recipe.Dolby{Enhanced: found.Enhanced, Config: []byte(found.Config), Channels: 5, Crowded: found.Crowded}
+	dolby := &recipe.Dolby{Enhanced: found.Enhanced, Config: []byte(found.Config), Channels: 5, Objects: found.Objects, Crowded: found.Crowded}
 	layout := "5.0(side)"
 	if found.HasLFE {
 		dolby.Channels, layout = 6, "5.1(side)"

@@ -16,6 +16,7 @@ type DolbyHeader struct {
 	Enhanced bool
 	Bytes    int
 	HasLFE   bool
+	Objects  int    // of Atmos
 	Config   string // the content of its dac3 or dec3 box
 }
 
@@ -47,6 +48,10 @@ func ReadDolby(packet []byte) (h DolbyHeader, ok bool) {
 	h = DolbyHeader{Enhanced: true, Bytes: 2 * (int(packet[2]&7)<<8 + int(packet[3]) + 1), HasLFE: lfe == 1}
 	kilobits := h.Bitrate() / 1000
 	h.Config = string([]byte{byte(kilobits >> 5), byte(kilobits << 3), version << 1, fiveChannels<<1 | lfe, 0})
+	h.Objects = atmosObjects(packet, h.HasLFE)
+	if h.Objects > 0 {
+		h.Config += string([]byte{1, byte(h.Objects)})
+	}
 	isFirstIndependent := packet[2]&0x78 == 0
 	hasUsualShape := packet[4]>>4&3 == sixBlocks && packet[4]>>1&7 == fiveChannels
 	return h, is48kHz && isFirstIndependent && hasUsualShape && h.Bytes == len(packet)
