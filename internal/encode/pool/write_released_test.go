@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -26,13 +27,18 @@ func TestWriteTheNewestRecipesDigests(t *testing.T) {
 	var earlier map[string]*released
 	require.NoError(t, json.Unmarshal(contents(t, fmt.Sprintf("testdata/recipe%d.json", recipe.Version-1)), &earlier))
 
+	prepared := map[string]recipe.Preparation{
+		"testdata/telecine.ts": {Start: 250 * time.Millisecond},
+		"testdata/sounds.mkv":  {Loudness: -16},
+	}
 	e := newEncoder(t)
 	var lines []string
 	for _, name := range slices.Sorted(maps.Keys(earlier)) {
 		path, err := filepath.Abs(name)
 		require.NoError(t, err)
-		plan := probeAllRungs(t, e, path)
-		title := released{Plan: *plan, Digests: digests(t, e, plan)}
+		plan, _, err := e.ProbeWith(t.Context(), path, recipe.Options{Preparation: prepared[name]})
+		require.NoError(t, err)
+		title := released{Plan: plan, Digests: digests(t, e, &plan)}
 		title.Plan.Source = &media.Source{Recipe: plan.Source.Recipe}
 		text, err := json.Marshal(title)
 		require.NoError(t, err)
