@@ -209,3 +209,17 @@ func TestAGuestThatCanNotReachASourceDoesNotHaveItBlamed(t *testing.T) {
 	require.NotNil(t, r.guestWith(k))
 	require.Empty(t, r.Overview(r.now).Failures)
 }
+
+func TestANewCoordinatorJudgesNoViewerByItsOwnSlotsAlone(t *testing.T) {
+	r := newTerm(t, 1, 1)
+	r.SetMembers([]member.Member{{ID: 1}, {ID: 2}, {ID: 3}})
+	r.demand(1, &wire.Demand{Arrivals: []wire.Arrival{{Title: "a", Number: 1, Unsaved: wire.Unsaved{1, 1, 1, 1}, Cold: true, Waits: true}}})
+	r.pass(400 * time.Millisecond)
+	require.Empty(t, r.verdicts)
+
+	r.slots, r.held = 16, append(r.held, map[media.Key]wire.Held{}) // a second member reports
+	r.report()
+	r.pass(queue.TickEvery)
+	require.Len(t, r.verdicts, 1)
+	require.Equal(t, media.Tiers, r.verdicts[0].Rungs)
+}

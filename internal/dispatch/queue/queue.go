@@ -212,7 +212,7 @@ func (q *Queue) Tick(now time.Time) inbox.Pulse {
 		q.assessDisks(now)
 		// Work that waits through an outage says nothing of how many viewers the slots can carry.
 		logIsStuck := len(q.proposed) > 0 && now.Sub(q.proposed[0].at) >= expireAfter
-		if q.slots > 0 && q.guestsBack(now) && !logIsStuck {
+		if q.slotsKnown(now) && !logIsStuck {
 			q.reviewAdmission(now)
 		}
 	}
@@ -226,13 +226,27 @@ func (q *Queue) Tick(now time.Time) inbox.Pulse {
 	return pulse
 }
 
+// slotsKnown reports whether a new coordinator has heard of enough slots to judge viewers by. A majority of the
+// members elected it, so at least so many are up, though they may be starting still.
+func (q *Queue) slotsKnown(now time.Time) bool {
+	if q.slots == 0 || now.Sub(q.born) >= suspectAfter {
+		return q.slots > 0
+	}
+	sound := 0
+	for _, h := range q.holders {
+		if q.byID[h.id].fault(now) == "" {
+			sound++
+		}
+	}
+	return 2*sound > len(q.hosts) && q.guestsBack(now)
+}
+
 // Step dispatches what it can, and returns what the events since the last call ask for.
 func (q *Queue) Step(now time.Time) Effects {
 	// Workers first get the time to say what they already run.
 	if members := len(q.hosts); len(q.holders) >= members-members/20 || now.Sub(q.born) >= ackWithin {
 		q.dispatch(now)
-		slotsKnown := q.slots > 0 && q.guestsBack(now)
-		if slotsKnown || now.Sub(q.born) >= suspectAfter { // nodes that have just started may still be catching up
+		if q.slotsKnown(now) || now.Sub(q.born) >= suspectAfter { // nodes that have just started may still be catching up
 			q.admit(now)
 		}
 	}
