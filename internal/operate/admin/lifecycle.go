@@ -104,7 +104,8 @@ const stopTimeout = 20 * time.Second
 
 // restart answers with the process that is about to be replaced, once the cluster can spare it.
 func (h *nodeHandler) restart(r *http.Request) (api.Process, error) {
-	ctx, cancel := context.WithTimeout(r.Context(), stopTimeout)
+	// The node goes on if its caller hangs up. Leave that it got and never used would keep the others from restarting.
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(r.Context()), stopTimeout)
 	defer cancel()
 	err := h.Roster.Stop(ctx)
 	if refused, ok := errors.AsType[roster.Refusal](err); ok {
