@@ -258,9 +258,9 @@ func TestAListingAirsNoRestrictedFilm(t *testing.T) {
 			s := newShelf(t, map[string]string{master: "harbour", "/library/open.mp4": "open"})
 			s.must(api.Catalog{}, sourceRow("cms-1", master)+"open,/library/open.mp4\n")
 			restrict(s, "cms-1", master)
-			result := s.must(api.Catalog{Replace: true, Undelete: true}, listing(s))
+			result := s.must(api.Catalog{Replace: true, Undelete: true, SkipBad: true}, listing(s))
 			assert.Equal(t, map[string]string{"open": "open"}, s.onAir(), "%s, %s", restriction, mistake)
-			assert.Contains(t, strings.Join(result.Notes, ""), "cms-1", "%s, %s", restriction, mistake)
+			assert.Contains(t, fmt.Sprint(result.Notes, result.LeftOut), "cms-1", "%s, %s", restriction, mistake)
 		}
 	}
 }
@@ -307,7 +307,12 @@ func TestAnEarlierMasterInTheFolderIsPassedOver(t *testing.T) {
 		s.must(api.Catalog{Replace: true}, sourceRow("a", corrected))
 		for range 2 {
 			for _, how := range []api.Catalog{{}, {Replace: true}} {
-				s.must(how, s.scan("/library/"))
+				_, err := s.try(how, s.scan("/library/"))
+				if how.Replace && corrected != "/library/a.mkv" { // the earlier master is listed under the title's id
+					requireRefusal(t, err, http.StatusConflict, `no "name"`)
+				} else {
+					require.NoError(t, err)
+				}
 				require.Equal(t, map[string]string{"a": "second"}, s.onAir(), corrected)
 			}
 			require.NoError(t, s.client.Delete(t.Context(), []string{"a~1"}))

@@ -48,6 +48,8 @@ type Row struct {
 
 	// Listed says that a listing made up the id. An import sets it, by Namings.
 	Listed bool
+	// Edited says that no listing would write such a row's name or path, though. An import sets it too.
+	Edited bool
 	// A folder's listing gives these for a file that links lead to.
 	OtherPaths string // see Namings
 	SameFile   string // equal in the rows of one file's hard links

@@ -57,7 +57,7 @@ func (r *Row) Namings() (namings []Naming) {
 		own := namingOf(r.Source[:at+1], r.Source[at+1:])
 		// An operator may have edited the name that a listing gave, or its path, and yet kept its id.
 		hasListedPath := r.Name != "" && media.IsListable(r.Source)
-		looksListed := hasListedPath || r.Name == trim(nameOf(own.Path))
+		looksListed := hasListedPath || r.HasListedName()
 		hasPlainID := r.ID == own.Plain && looksListed
 		if r.ID == own.Hashed || hasPlainID {
 			namings, root = slices.Insert(namings, 0, own), r.Source[:at+1]
@@ -74,6 +74,9 @@ func (r *Row) Namings() (namings []Naming) {
 	}
 	return namings
 }
+
+// HasListedName reports whether a row has the name that a listing gives to its file.
+func (r *Row) HasListedName() bool { return r.Name == trim(nameOf(r.Source)) }
 
 // IsListedID reports whether a listing could have given an id to the file at a location.
 func IsListedID(id media.TitleID, location string) bool {

@@ -156,7 +156,7 @@ func (r *Import) decide(c *change, f *finding, titleState *ledger.TitleState) er
 		}
 	}
 	if f.passed != nil {
-		return r.notePassed(c, f)
+		return r.notePassed(c, f, titleState)
 	}
 	old, err := r.baseOf(f, titleState.Current)
 	if err != nil {

@@ -51,6 +51,8 @@ type finding struct {
 	oldStay bool
 	// elsewhere says that a start's row has a copy of the title's source, which stays where it is.
 	elsewhere bool
+	// rollsBack says that an operator's row asks for the master of an earlier, living revision.
+	rollsBack bool
 
 	passed *passedOver // set if the row is passed over
 }
@@ -147,6 +149,13 @@ func (r *Import) look(ctx context.Context, f *finding) (err error) {
 		return err
 	}
 	r.Board.begin(f.ID, f.location)
+	if err := r.lookAtFile(ctx, f); err != nil || f.passed == nil {
+		return err
+	}
+	return r.compareWithOwner(ctx, f)
+}
+
+func (r *Import) lookAtFile(ctx context.Context, f *finding) error {
 	state, stateErr := r.Ledger.TitleState(f.ID)
 	files, err := r.Ledger.FilesOf(f.ID)
 	if err := errors.Join(stateErr, err); err != nil {

@@ -175,6 +175,9 @@ func (r *Import) commitsEarly(f finding) bool {
 	if r.DryRun || r.mayLackPlace { // a 428 says that nothing was changed
 		return false
 	}
+	if f.passed != nil && f.passed.revises { // it waits, so that one refusal names all such rows
+		return r.SkipBad
+	}
 	return r.SkipBad || f.isNew
 }
 

@@ -32,6 +32,7 @@ func (r *Import) KeepIDs(ctx context.Context) error {
 		}
 		location, _ := r.locate(row) // a bad one is named later
 		row.Listed = media.IsListable(location)
+		row.Edited = location != row.Source || !row.HasListedName()
 		was, err := r.earlierName(ctx, row.ID, namings)
 		switch {
 		case err != nil:
@@ -50,6 +51,9 @@ func (r *Import) KeepIDs(ctx context.Context) error {
 			r.remark(fmt.Sprintf("%q is the file of title %s, but has a title of its own, %s. A withdrawal of one leaves the other.", other.Path, was.id, other.id))
 		}
 		if was.id == row.ID {
+			if row.Name == "" && row.Edited && !was.deleted { // a hashed id looks listed even so
+				row.Listed = false
+			}
 			continue
 		}
 		if inUse == nil {

@@ -111,7 +111,8 @@ type Import struct {
 	mayLackPlace bool
 	total        api.ImportResult
 	keys         Keys
-	fresh        map[media.TitleID]bool // the listed ids that the cluster did not have when the import began
+	fresh        map[media.TitleID]bool         // the listed ids that the cluster did not have when the import began
+	byID         map[media.TitleID]*catalog.Row // see rowOf
 
 	Board     *Board
 	reporting sync.Mutex

@@ -25,6 +25,8 @@ import (
 type passedOver struct {
 	owner owners.Owner
 	moves moves
+	// revises says that the row would give the owner a new revision, if it had the owner's id.
+	revises bool
 }
 
 // claimants gives the titles for whose sake a row is passed over. Before a probe, it knows only the file's place.
@@ -46,7 +48,7 @@ func (r *Import) claimants(f *finding, state *ledger.TitleState) (all []owners.O
 	claims := func(o owners.Owner) bool {
 		switch {
 		case o.ID == f.ID: // a folder that still holds an earlier master does not bring that back
-			return f.masterIsElsewhere() && o.Had(file.SameContent)
+			return !f.rollsBack && f.masterIsElsewhere() && o.Had(file.SameContent)
 		case wasItsOwn && len(o.Revisions) == 0: // or two deleted copies would each bar the other
 			return false
 		case f.isNew && !wasItsOwn: // copies that arrive together each get a title, whichever is read first
@@ -74,7 +76,9 @@ func (r *Import) passOver(ctx context.Context, f *finding, state *ledger.TitleSt
 		}
 		return nil
 	}
-	f.passed = &passedOver{owner: claimants[0]}
+	f.passed = &passedOver{}
+	readsIt := func(o owners.Owner) bool { return slices.ContainsFunc(o.Revisions, f.isReadBy) }
+	f.passed.owner = claimants[max(0, slices.IndexFunc(claimants, readsIt))]
 	return r.adopt(ctx, f, f.plan.Source, claimants)
 }
 
@@ -138,29 +142,30 @@ func commonEnd(a, b string) (n int) {
 	return n
 }
 
-// notePassed adds a row that is passed over to a change. The row is bad if it asks for a restriction, which nobody would get.
-func (r *Import) notePassed(c *change, f *finding) error {
+// notePassed adds a row that is passed over to a change.
+func (r *Import) notePassed(c *change, f *finding, state *ledger.TitleState) error {
 	owner, file := f.passed.owner, source.Redact(f.location)
-	if live := owner.Live; live != nil && !live.Withdrawn {
-		wanted, edit := *live, r.editOf(f.Row)
-		edit.Apply(&wanted)
-		wanted.Protection = cmp.Or(live.Protection, wanted.Protection)
-		if Loosening(owner.ID, wanted.Availability, live.Availability) != "" && f.isMasterOf(live) {
-			return fmt.Errorf("%q is the file of title %s: to give that dates or keys, name it by its own id", file, owner.ID)
-		}
+	c.found = append(c.found, f.passed.moves...) // even a row that is skipped as bad shows where a file has gone
+	if err := r.checkUnmet(f, state); err != nil {
+		return err
 	}
 	note := fmt.Sprintf("%q is passed over: it is a file of title %s.", file, owner.ID)
 	switch {
 	case len(f.passed.moves) > 0:
 		note = fmt.Sprintf("Title %s has moved to %q, and keeps its id.", owner.ID, file)
-		c.found = append(c.found, f.passed.moves...)
+		if f.dropsLabels() {
+			note += " To change its name or popularity, give the row that id."
+		}
 		c.Updated++
 		if r.DryRun {
 			c.Changes = append(c.Changes, api.Change{ID: string(owner.ID), Outcome: api.Updated})
 		}
 	case len(owner.Revisions) == 0:
 		note = fmt.Sprintf("%q is passed over: it was a file of title %s, which was deleted, or lost with a ledger.", file, owner.ID)
-	case owner.Live != nil && owner.Live.Plan.Source != nil && owner.Live.Plan.Source.Location == f.location:
+	case !f.isReadBy(owner.Live):
+	case f.plan != nil && !owner.Had(f.plan.Source.FileID().SameContent):
+		note = fmt.Sprintf("%q is passed over: it is the file of title %s, and has changed. Import a row with that id, with --replace.", file, owner.ID)
+	default:
 		c.Unchanged++
 	}
 	c.Notes = append(c.Notes, note)

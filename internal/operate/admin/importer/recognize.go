@@ -15,7 +15,7 @@ import (
 
 // recognize finds out which of its title's masters a row has, and gives the revision to compare the row with. That
 // is the newest, unless that is staged and the row has the live one's master. A listed row with an earlier master is
-// passed over.
+// passed over, unless an operator wrote it and asks to replace.
 func (r *Import) recognize(ctx context.Context, f *finding, newest *media.Title, files ledger.TitleFiles) (*media.Title, error) {
 	if err := r.compareMaster(ctx, f, newest); err != nil || f.same != nil {
 		return newest, err
@@ -39,6 +39,10 @@ func (r *Import) passOverEarlierMaster(ctx context.Context, f *finding, title ow
 			continue
 		}
 		if there, err := r.Sources.Recognize(ctx, file.Source, f.location, false); err == nil {
+			if r.Replace && f.Edited {
+				f.rollsBack = true
+				return nil
+			}
 			f.passed = &passedOver{owner: title}
 			return r.adopt(ctx, f, &there.Record, []owners.Owner{title})
 		}
