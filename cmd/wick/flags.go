@@ -34,6 +34,10 @@ func flagsFromEnvironment(flags *pflag.FlagSet) (err error) {
 		if strings.HasSuffix(name, "_PORT") && strings.Contains(value, "://") {
 			return
 		}
+		if value == "" && needsText(f) {
+			err = fmt.Errorf("%s is empty: give it a value, or unset it", name)
+			return
+		}
 		values := []string{value}
 		lines := strings.FieldsFunc(value, func(c rune) bool { return c == '\n' }) // a path or a URL may have any other separator in it
 		if _, repeats := f.Value.(pflag.SliceValue); repeats && len(lines) > 0 {
@@ -46,6 +50,15 @@ func flagsFromEnvironment(flags *pflag.FlagSet) (err error) {
 		}
 	})
 	return err
+}
+
+// needsText reports whether a flag would accept an empty value that can't be meant, such as an empty --data, which
+// is the current folder. For other flags of text, empty means none, or the command refuses it.
+func needsText(f *pflag.Flag) bool {
+	placeholder, _ := pflag.UnquoteUsage(f)
+	_, required := f.Annotations[cobra.BashCompOneRequiredFlag]
+	hasDefault := f.Value.Type() == "string" && f.DefValue != ""
+	return required || hasDefault || placeholder == "PROGRAM"
 }
 
 func hasClusterFile(flags *pflag.FlagSet) bool {

@@ -138,3 +138,15 @@ func TestOfflineCheckNeedsNoCluster(t *testing.T) {
 	_, err := execute("check", "--offline", "--server", "not a URL", "missing.rec")
 	require.ErrorContains(t, err, "missing.rec")
 }
+
+func TestAnEmptyVariableNamesNoFolderOrProgram(t *testing.T) {
+	for _, c := range []struct {
+		command  *cobra.Command
+		variable string
+	}{{upCommand(), "WICK_DATA"}, {upCommand(), "WICK_ENCODER"}, {upCommand(), "WICK_FFMPEG"}, {nodeCommand(), "WICK_DATA"}} {
+		t.Run(c.variable, func(t *testing.T) {
+			t.Setenv(c.variable, "")
+			require.ErrorContains(t, flagsFromEnvironment(c.command.Flags()), c.variable+" is empty")
+		})
+	}
+}
