@@ -221,13 +221,14 @@ func (r *Import) follow(ctx context.Context, f *finding, base *media.Title, livi
 		return nil
 	}
 	f.moves, err = search{r, base, f.location, f.same, f.plan, r.Replace}.findMoves(ctx, living)
+	// A staged delivery may yet be taken back, so what is on air stays with its own files while they are there.
+	isStaged := r.Stage || base.Held != ""
+	f.oldStay = isStaged && !slices.ContainsFunc(f.moves, func(move ledger.Relocation) bool { return r.isGone(ctx, move.From) })
 	if err != nil || f.same == nil {
 		return err
 	}
 	err = r.checkSidecars(ctx, base, f.same)
 	if r.Replace && errors.Is(err, encode.ErrSource) {
-		isStaged := r.Stage || base.Held != ""
-		f.oldStay = isStaged && !r.isGone(ctx, f.seen)
 		return nil
 	}
 	return err
