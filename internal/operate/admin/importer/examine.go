@@ -47,7 +47,7 @@ type finding struct {
 	reprepared   bool  // or another start, end, loudness or cues
 	redoesFiles  bool  // the title's further files must be planned again too
 	moves        moves // of the title's files
-	// oldStay says that the new place lacks subtitles that are to stay on air, so only the new revision is there.
+	// oldStay says that only the new revision is to be at the new place, since it is staged.
 	oldStay bool
 	// elsewhere says that a start's row has a copy of the title's source, which stays where it is.
 	elsewhere bool

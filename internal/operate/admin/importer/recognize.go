@@ -20,7 +20,7 @@ func (r *Import) recognize(ctx context.Context, f *finding, newest *media.Title,
 	if err := r.compareMaster(ctx, f, newest); err != nil || f.same != nil {
 		return newest, err
 	}
-	if live := files.Live; live != nil && live.Plan.Source != nil && !live.Plan.Source.SameRecord(f.seen) && !r.onlyProfile {
+	if live := files.Live; r.mayMeanLive(f, live) {
 		asLive := *f
 		if err := r.compareMaster(ctx, &asLive, live); err != nil || asLive.same != nil {
 			*f = asLive
@@ -51,6 +51,16 @@ func (r *Import) passOverEarlierMaster(ctx context.Context, f *finding, title ow
 		f.passed = &passedOver{owner: title}
 	}
 	return nil
+}
+
+// mayMeanLive reports whether a row may be about the live revision, though another master is staged. To stage the
+// live master, or to replace the title with it where it already lies, overrides the staged one instead.
+func (r *Import) mayMeanLive(f *finding, live *media.Title) bool {
+	if live == nil || live.Plan.Source == nil || live.Plan.Source.SameRecord(f.seen) || r.onlyProfile {
+		return false
+	}
+	replacesInPlace := r.Replace && f.location == live.Plan.Source.Location
+	return !r.Stage && !replacesInPlace
 }
 
 // compareMaster sets the finding's same, if the row's file has the content of a revision's master.
