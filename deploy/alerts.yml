@@ -87,7 +87,10 @@ groups:
         annotations:
           summary: "Viewers need every slot, and new viewers of cold titles are refused."
       - alert: WickMajorityAtRisk
-        expr: max by (job) (wick_cluster_nodes_up) / max by (job) (wick_cluster_nodes) < 0.7
+        # Three of four is the only larger share at which a node is down, and one more loss ends the majority.
+        expr: |
+          max by (job) (wick_cluster_nodes_up) / max by (job) (wick_cluster_nodes) < 0.7
+            or max by (job) (wick_cluster_nodes_up) / (max by (job) (wick_cluster_nodes) == 4) < 1
         for: 2m
         labels: {severity: page, promise: P3}
         annotations:
@@ -111,7 +114,7 @@ groups:
         # The second half holds when a job that had wick nodes within the last day has none that answers.
         expr: |
           max by (job) (wick_has_coordinator) == 0
-            or (0 * max by (job) (last_over_time(wick_has_coordinator[1d])) and max by (job) (up) == 0)
+            or (0 * max by (job) (last_over_time(wick_has_coordinator[1d])) unless max by (job) (up) == 1)
         for: 30s
         labels: {severity: page, promise: P4}
         annotations:
@@ -138,7 +141,7 @@ groups:
     rules:
       - alert: WickPlaybackIsRefused
         # Every reason but a client's own mistake, and those of a full cluster and a slow encode, which have other alerts.
-        expr: sum by (job, reason) (increase(wick_origin_refusals_total{reason!~"not_found|forbidden|bad_method|door|encoding"}[5m])) > 0
+        expr: sum by (job, reason) (increase(wick_origin_refusals_total{reason!~"not_found|forbidden|bad_method|bad_request|door|encoding"}[5m])) > 0
         labels: {severity: page, promise: P5}
         annotations:
           summary: "Viewers' requests are refused or fail: {{ $labels.reason }}. wick status names the titles and nodes."

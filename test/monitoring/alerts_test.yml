@@ -83,3 +83,38 @@ tests:
           - {labels: '{alertname="WickCoordinatorIsOverloaded"}', value: 2}
           - {labels: '{alertname="WickDeposedCoordinatorKeepsAssigning"}', value: 1}
           - {labels: '{alertname="WickPlaybackIsRefused"}', value: 1}
+
+  - name: discovery lists no node any more
+    interval: 1m
+    input_series:
+      - {series: 'wick_has_coordinator{job="wick", instance="n1"}', values: 1x5 stale}
+      - {series: 'up{job="wick", instance="n1"}', values: 1x5 stale}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 10m
+        exp_samples:
+          - {labels: '{alertname="WickHasNoCoordinator"}', value: 1}
+
+  - name: after a loss, one more would end the majority
+    interval: 1m
+    input_series:
+      - {series: 'wick_cluster_nodes{job="one"}', values: 1x10}
+      - {series: 'wick_cluster_nodes_up{job="one"}', values: 1x10}
+      - {series: 'wick_cluster_nodes{job="four"}', values: 4x10}
+      - {series: 'wick_cluster_nodes_up{job="four"}', values: 3x10}
+      - {series: 'wick_cluster_nodes{job="five"}', values: 5x10}
+      - {series: 'wick_cluster_nodes_up{job="five"}', values: 4x10}
+    promql_expr_test:
+      - expr: count by (alertname, job) (ALERTS{alertstate="firing"})
+        eval_time: 10m
+        exp_samples:
+          - {labels: '{alertname="WickMajorityAtRisk", job="four"}', value: 1}
+
+  - name: a client's mistake pages nobody
+    interval: 1m
+    input_series:
+      - {series: 'wick_origin_refusals_total{job="wick", reason="bad_request"}', values: 0+1x10}
+    promql_expr_test:
+      - expr: ALERTS
+        eval_time: 10m
+        exp_samples: []

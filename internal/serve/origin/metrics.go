@@ -48,7 +48,10 @@ func newMetrics(registry prometheus.Registerer) *metrics {
 		}, []string{"reason"}),
 	}
 	// An alert on a rate misses the first event of a series that did not exist before.
-	for _, reason := range []string{"door", "no_room", "no_source", "no_majority", "no_worker", "timeout", "encoding", "encode_failed", "internal", "not_found", "forbidden"} {
+	for _, reason := range []string{
+		"door", "no_room", "no_source", "no_majority", "no_worker", "timeout", "encoding", "encode_failed", "internal", "not_found", "forbidden",
+		"no_keys", "catching_up", "superseded", "awaits_restore", "stills_busy",
+	} {
 		m.refusals.WithLabelValues(reason)
 	}
 	admitted := factory.NewCounterVec(prometheus.CounterOpts{
