@@ -1,6 +1,7 @@
 package source
 
 import (
+	"net/http"
 	"time"
 
 	"github.com/wick-cluster/wick/internal/media"
@@ -8,6 +9,9 @@ import (
 
 // AwaitOwners gives a block's owner a minute to say that it has heard.
 func (l *Library) AwaitOwners() { l.heardWithin = time.Minute }
+
+// Transport carries the library's requests.
+func (l *Library) Transport() *http.Transport { return l.client.Transport.(*http.Transport) }
 
 var OpenResolving = Prefixes.openResolving
 

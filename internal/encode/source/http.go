@@ -1,6 +1,7 @@
 package source
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"encoding/xml"
@@ -9,6 +10,7 @@ import (
 	"io"
 	"io/fs"
 	"net/http"
+	"net/http/httptrace"
 	"regexp"
 	"strings"
 	"time"
@@ -38,6 +40,7 @@ func sameOrigin(next *http.Request, earlier []*http.Request) error {
 	if first := earlier[0].URL; next.URL.Scheme != first.Scheme || next.URL.Host != first.Host || len(earlier) > 5 || !mayFollow(next.Context(), next.URL) {
 		return http.ErrUseLastResponse
 	}
+	next.URL.User = cmp.Or(next.URL.User, earlier[0].URL.User) // Go keeps the password only for a relative redirect
 	return nil
 }
 
@@ -74,7 +77,7 @@ func (r remote) read(ctx context.Context, offset, count int64, silence time.Dura
 	return p, err
 }
 
-// proven is a store that has served its file in ranges before, so that a misfit or a ban may pass.
+// proven is a store that has served its file in ranges before, so that a misfit, a ban or a bad certificate may pass.
 type proven struct{ store }
 
 func (s proven) read(ctx context.Context, offset, count int64, silence time.Duration) (piece, error) {
@@ -82,7 +85,7 @@ func (s proven) read(ctx context.Context, offset, count int64, silence time.Dura
 	switch {
 	case errors.Is(err, errMisfit):
 		return piece{}, brief("%v", err)
-	case Forbidden(err):
+	case Forbidden(err), badCertificate(err):
 		return piece{}, unauthorized("%v", err)
 	case p.page:
 		return piece{}, brief("the server sent a web page in place of the file")
@@ -90,12 +93,17 @@ func (s proven) read(ctx context.Context, offset, count int64, silence time.Dura
 	return p, err
 }
 
-// Forbidden reports whether a store has refused access, which says nothing of the file. A policy or a mode
+func badCertificate(err error) bool { return errors.As(err, new(*tls.CertificateVerificationError)) }
+
+// Forbidden reports whether a store has refused access, which says nothing of the file. A policy, a KMS key or a mode
 // that was changed by mistake is soon changed back. An object that was moved to cold storage gets a 403 too, but lasts.
 func Forbidden(err error) bool {
 	answer, _ := errors.AsType[refusal](err)
 	if answer.Code == "InvalidObjectState" {
 		return false
+	}
+	if strings.HasPrefix(answer.Code, "KMS.") && answer.status == http.StatusBadRequest {
+		return true
 	}
 	return answer.status == http.StatusUnauthorized || answer.status == http.StatusForbidden || errors.Is(err, fs.ErrPermission)
 }
@@ -108,6 +116,8 @@ func (r remote) request(ctx context.Context, offset, count int64, silence time.D
 	watchdog := time.AfterFunc(silence, func() { cancel(errSilent) })
 	defer watchdog.Stop()
 
+	var reused bool
+	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(c httptrace.GotConnInfo) { reused = c.Reused }})
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, r.url, nil)
 	if err != nil {
 		return piece{}, lasting("the URL is malformed")
@@ -115,8 +125,11 @@ func (r remote) request(ctx context.Context, offset, count int64, silence time.D
 	request.Header.Set("Range", fmt.Sprintf("bytes=%d-%d", offset, offset+count-1))
 	reply, err := r.client.Do(request)
 	if err != nil {
+		if reused && errors.Is(context.Cause(ctx), errSilent) {
+			r.client.CloseIdleConnections() // a firewall that forgot this one forgot them too, and each would cost a try
+		}
 		err = errors.Unwrap(err) // the wrapper quotes the URL, secrets and all
-		if errors.As(err, new(*tls.CertificateVerificationError)) {
+		if badCertificate(err) {
 			return piece{}, lasting("%w", err)
 		}
 		return piece{}, brief("%v", err)
