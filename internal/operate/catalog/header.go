@@ -44,7 +44,8 @@ const headerSearch = 20
 type header struct {
 	line      int
 	separator rune
-	cells     []string
+	cells     []string         // in lower case
+	written   []string         // the cells as the file has them
 	width     int              // cells up to the last one that has a name
 	place     [columnCount]int // index into cells, or -1
 }
@@ -86,6 +87,7 @@ func findHeader(text string) (*header, string, error) {
 func readHeader(line string, number int, separator rune) *header {
 	h := &header{line: number, separator: separator}
 	h.cells, _ = newReader(strings.NewReader(line), separator).Read() // a line that isn't CSV is just not the header
+	h.written = slices.Clone(h.cells)
 	for i, cell := range h.cells {
 		h.cells[i] = strings.ToLower(trim(cell))
 		if h.cells[i] != "" {

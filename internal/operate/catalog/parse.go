@@ -233,7 +233,7 @@ func newParser(h *header, body string) (*parser, error) {
 			continue
 		}
 		for _, column := range ignored {
-			if err := column.checkCell(rec.cells[column.at], now); err != nil {
+			if err := column.checkCell(rec.cells, now); err != nil {
 				return nil, lineError(rec.line, err)
 			}
 		}

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -81,8 +82,8 @@ func parseCues(cell string) (*recipe.Times, error) {
 	if strings.EqualFold(cell, "none") {
 		return new(recipe.Times), nil
 	}
-	if timecode := dropFrame.FindStringSubmatch(cell); timecode != nil {
-		return nil, fmt.Errorf("cue %s looks like a timecode with frames: write a time such as 0:00:40.5, and put spaces between cues", quote(timecode[1]))
+	if timecode := findTimecode(cell); timecode != "" {
+		return nil, fmt.Errorf("cue %s looks like a timecode with frames: write a time such as 0:00:40.5, and put spaces between cues", quote(timecode))
 	}
 	var times []time.Duration
 	for word := range strings.FieldsSeq(cueSeparators.Replace(cell)) {
@@ -98,8 +99,45 @@ func parseCues(cell string) (*recipe.Times, error) {
 	return new(recipe.NewTimes(times)), nil
 }
 
-// dropFrame finds a timecode such as 00:00:40;15, whose semicolon parts no cues.
-var dropFrame = regexp.MustCompile(`(\d+:\d\d(?::\d\d)?;\d{1,3}|\b0\d;\d\d;\d\d;\d\d)(?:$|[^\d:.])`)
+var (
+	// dropFrame finds a timecode such as 00:00:40;15, whose semicolon parts no cues.
+	dropFrame = regexp.MustCompile(`(\d+:\d\d(?::\d\d)?;\d{1,3}|\b0?0;0\d;\d\d[:.]\d\d)(?:$|[^\d:.])`)
+	// semicolonRun is a list of seconds, or timecodes with semicolons throughout, each of which has timecodeFields.
+	semicolonRun   = regexp.MustCompile(`[\d:.]+(;[\d:.]+)+`)
+	timecodeFields = regexp.MustCompile(`^([01]?\d|2[0-3])(;[0-5]\d){3}$`)
+)
+
+// findTimecode returns the first timecode with frames in a list of cues, or "".
+func findTimecode(cell string) string {
+	if found := dropFrame.FindStringSubmatch(cell); found != nil {
+		return found[1]
+	}
+	for _, run := range semicolonRun.FindAllString(cell, -1) {
+		numbers := strings.Split(run, ";")
+		if len(numbers)%4 != 0 {
+			continue
+		}
+		for four := range slices.Chunk(numbers, 4) {
+			if text := strings.Join(four, ";"); timecodeFields.MatchString(text) && !risesLikeCues(four) {
+				return text
+			}
+		}
+	}
+	return ""
+}
+
+// risesLikeCues tells the seconds 05;10;20;30 from a timecode. A first number of 0 or 1 is likelier an hour than a break.
+func risesLikeCues(numbers []string) bool {
+	last := 1
+	for _, number := range numbers {
+		n, _ := strconv.Atoi(number) // they are digits
+		if n <= last {
+			return false
+		}
+		last = n
+	}
+	return true
+}
 
 var cueSeparators = strings.NewReplacer(", ", " ", ";", " ", "|", " ")
 

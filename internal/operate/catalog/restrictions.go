@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"regexp"
 	"slices"
-	"strconv"
 	"strings"
 	"time"
 	"unicode"
@@ -14,46 +13,92 @@ import (
 // "status". To ignore such a column would put the film on air, and to guess its meaning might too. So a catalogue is
 // refused if a column that wick does not read looks like a restriction, by its heading or by its cells.
 
+// Headings and states are matched in lower case, with spaces between their words.
 var (
-	// restrictingHeading is enough by itself. A heading is matched in lower case, with spaces between its words.
+	// restrictingHeading is enough by itself.
 	restrictingHeading = regexp.MustCompile(`embargo|expir|withdr[ae]w|take ?n? ?down|unpublish|hold ?back|blackout|geo ?block|restrict|encrypt|` +
 		`availab(le|ility) ?(from|since|start|at|on|after|until|til|to|through|thru|end|date|window)|` +
 		`^(is ?|has ?)?(drm|protect|protected|protection|hidden|private|blocked|deleted|disabled|draft|unavailable|unlisted)$`)
-	// windowHeading is enough if the column holds anything like a date.
-	windowHeading = regexp.MustCompile(`avail|valid|licen[cs]|rights|window|publish|schedul|visib|sunrise|sunset|online|offline|live|delet|remov|` +
-		`start|begin|until|(^| )(from|since|after|before|to|till?|thru|through|ends?|stops?|ab|von|bis|fin|hasta|desde)(date|time|at)?( |$)`)
-	dateLike = regexp.MustCompile(`\d{4}|\d[-./]\w+[-./]\d`)
-	// stateHeading is enough if a cell is one of the closedStates.
-	stateHeading = regexp.MustCompile(`status|state|visib|privacy|access|avail|publish|public|released|playable|active|enabled|live|online|on ?air`)
-	closedStates = strings.Fields(`0 archived blocked deleted disabled draft embargo embargoed expired f false hidden inactive n no off offline
-		pending private removed restricted scheduled takedown unavailable unlisted unpublished unreleased withdrawn`)
 
-	year = regexp.MustCompile(`\b\d{4}\b`)
+	// windowHeading is enough if the column holds any date.
+	windowHeading = anyWord(`avail(s|able|ability)?|valid(ity)?|licen[cs](e|ed|ing)|rights|window|publish(ing)?|schedul(e|ed|ing)|visib(le|ility)|` +
+		`sunrise|sunset|online|offline|live|delet(e|ed|ion)|remov(e|ed|al)|start(s|ing)?|begin(s|ning)?|\w*until|` +
+		`from|since|after|before|to|till?|thru|through|end(s|ed|ing)?|stops?|ab|von|bis|fin|hasta|desde`)
+	yearsOfWindow = regexp.MustCompile(`\b(from|until|till?|to|through|end of|ends|ended|expire[sd]|q[1-4]|\d{4} ?[-–]) ?\d{4}\b`)
+
+	// stateHeading is enough if a cell is a closedState.
+	stateHeading = anyWord(`\w*status|(workflow|publish)?state|visib(le|ility)|privacy|access|avail(able|ability)?|publish(ed|ing)?|public|publication|` +
+		`released|playable|active|enabled|approved|live|online|on ?air|drm free`)
+	closedState = regexp.MustCompile(`^(0|f|false|n|no|off)$|\b(not|no longer|archived?|banned|blocked|cancell?ed|closed|coming ?soon|deactivated|deleted|disabled|draft|` +
+		`embargo(ed)?|expired|held|hidden|(on)?hold|inactive|(in|under|needs) ?review|off ?air|off ?line|paused|pending|private|pulled|rejected|removed|restricted|retired|revoked|` +
+		`scheduled|suspended|taken? ?down|un ?(approved|available|licensed|listed|published|released)|upcoming|withdrawn|withheld)\b`)
+
+	// flagHeading is enough unless every cell is an unsetFlag.
+	flagHeading = regexp.MustCompile(`drm|widevine|fair ?play|play ?ready|(content|copy) ?protect|` +
+		`^(is ?)?(archived|banned|hide|inactive|(on |legal )?hold|locked|offline|pulled|removed|retired|revoked|suspended|unreleased|withheld)( flag)?$`)
+	unsetFlag = regexp.MustCompile(`^(0|f|false|n|no|off|none|null|n a|clear|not required|)$`)
+
+	// premiereHeading and timeHeading make a date of a bare number, which elsewhere may be a size or an id.
+	premiereHeading = anyWord(`released?|premieres?|launch|air(s|ing)?|broadcast|published|publication`)
+	timeHeading     = regexp.MustCompile(`date\b|datum|\b(date|fecha|timestamp|epoch|unix|utc)|\b(at|on)$`)
+
+	// otherSubject is the heading of something other than whether the film plays, whatever its other words are.
+	otherSubject = regexp.MustCompile(`^(age restrictions?$|(subtitles?|captions?|comments?|downloads?|ads?|trailer|poster|artwork|thumbnail|hdr?|uhd) )`)
+	// numberHeading is that of numbers which are no dates, though they may look so.
+	numberHeading = regexp.MustCompile(`\b(id|no|number|code|sku|version|fee|cost|price|count|views|frame)$`)
+	fullYear      = regexp.MustCompile(`\b\d{4}\b`)
+
+	wordInCamelCase = regexp.MustCompile(`(\p{Ll})(\p{Lu})|(\p{Lu})(\p{Lu}\p{Ll})`)
 )
 
+// anyWord matches whole words, so that "live" is not found in "delivery". It allows for headings such as "golivedate".
+func anyWord(words string) *regexp.Regexp {
+	return regexp.MustCompile(`\b(is|go|not|date)?(` + words + `)+(at|on)?\b|(` + words + `)(date|time)`)
+}
+
 const (
-	// maxDateLength is that of the longest cell that may be a date.
-	maxDateLength = 48
+	// maxStateLength is that of the longest cell that is a state and not prose, and maxDatedLength of one searched for a date.
+	maxStateLength = 48
+	maxDatedLength = 80
 	// furthestZone is how far ahead of UTC a local time can be, such as that of a row's last edit.
 	furthestZone = 14 * time.Hour
+	// clockSkew is how far ahead the clock of the system that wrote the catalogue may be.
+	clockSkew = time.Minute
 )
 
 // ignoredColumn is one that wick does not read.
 type ignoredColumn struct {
-	at                int
-	heading, words    string
-	isWindow, isState bool
+	at                                       int
+	heading                                  string
+	isRestriction, isWindow, isState, isFlag bool
+	isPremiere, isTime, isNumber             bool
 }
 
 func (h *header) ignoredColumns() (columns []ignoredColumn) {
-	for i, heading := range h.cells[:h.width] {
+	for i, heading := range h.cells {
 		if slices.Contains(h.place[:], i) {
 			continue
 		}
-		words := strings.Join(wordsOf(heading), " ")
-		columns = append(columns, ignoredColumn{i, heading, words, windowHeading.MatchString(words), stateHeading.MatchString(words)})
+		words := strings.Join(wordsOf(spaced(h.written[i])), " ")
+		c := ignoredColumn{at: i, heading: heading, isNumber: numberHeading.MatchString(words)}
+		if !otherSubject.MatchString(words) {
+			c.isRestriction = restrictingHeading.MatchString(strings.Join(wordsOf(heading), " "))
+			c.isWindow = !c.isNumber && windowHeading.MatchString(words)
+			c.isFlag = flagHeading.MatchString(words) && !strings.HasSuffix(words, "free")
+			c.isState = !c.isFlag && stateHeading.MatchString(words)
+			c.isPremiere = premiereHeading.MatchString(words)
+			speaksOfTime := c.isWindow || c.isPremiere || timeHeading.MatchString(words)
+			c.isTime = speaksOfTime && !c.isNumber
+		}
+		columns = append(columns, c)
 	}
 	return columns
+}
+
+// spaced turns "OnHold" and "ON_HOLD" into "on hold".
+func spaced(text string) string {
+	text = strings.ToLower(wordInCamelCase.ReplaceAllString(text, "$1$3 $2$4"))
+	return strings.Join(strings.FieldsFunc(text, func(c rune) bool { return unicode.IsSpace(c) || unicode.IsPunct(c) }), " ")
 }
 
 func wordsOf(heading string) []string {
@@ -61,22 +106,27 @@ func wordsOf(heading string) []string {
 }
 
 func (c ignoredColumn) checkHeading() error {
-	if restrictingHeading.MatchString(c.words) {
+	if c.isRestriction {
 		return c.refuse("")
 	}
 	return nil
 }
 
-func (c ignoredColumn) checkCell(cell string, now time.Time) error {
-	if cell == "" || len(cell) > maxDateLength {
+func (c ignoredColumn) checkCell(row []string, now time.Time) error {
+	if c.at >= len(row) || row[c.at] == "" { // a row may end before the columns with no heading
 		return nil
 	}
-	setsWindow := c.isWindow && dateLike.MatchString(cell)
-	closes := c.isState && slices.Contains(closedStates, strings.ToLower(cell))
-	if setsWindow || closes || isFutureDate(cell, now) {
+	if cell := row[c.at]; c.closes(cell) || c.setsDate(strings.ToLower(cell), now) {
 		return c.refuse(", with " + quote(cell) + ",")
 	}
 	return nil
+}
+
+func (c ignoredColumn) closes(cell string) bool {
+	if c.isFlag {
+		return !unsetFlag.MatchString(spaced(cell))
+	}
+	return c.isState && len(cell) <= maxStateLength && closedState.MatchString(spaced(cell))
 }
 
 func (c ignoredColumn) refuse(evidence string) error {
@@ -84,19 +134,24 @@ func (c ignoredColumn) refuse(evidence string) error {
 		`"available_until". Otherwise remove the column, and any rows that must not play`, quote(c.heading), evidence)
 }
 
-// isFutureDate finds an embargo or an expiry under a heading in any language.
-func isFutureDate(cell string, now time.Time) bool {
-	written, _ := strconv.Atoi(year.FindString(cell)) // zero if there is none
-	if written < now.Year() {
+// setsDate finds any date of a period, and a date in the future under a heading in any language.
+func (c ignoredColumn) setsDate(cell string, now time.Time) bool {
+	isCode := c.isNumber && !fullYear.MatchString(cell)
+	if len(cell) > maxDatedLength || !strings.ContainsAny(cell, "0123456789") || isCode {
 		return false
 	}
-	// The first word is the day, if a time follows it in a form that wick does not read.
-	day, _, _ := strings.Cut(cell, " ")
-	for _, text := range []string{dayFirst.yearFirst(cell), monthFirst.yearFirst(cell), dayFirst.yearFirst(day)} {
-		date, err := ParseFrom(text)
-		if err == nil && date.Time().After(now.Add(furthestZone)) {
-			return true
-		}
+	cell = strings.Join(strings.Fields(cell), " ")
+	readings := readDates(writtenDates, cell, now)
+	if c.isTime && len(readings) == 0 {
+		readings = append(readDates(vagueDates, cell, now), readCount(cell)...)
 	}
-	return false
+	if c.isWindow {
+		return len(readings) > 0 || yearsOfWindow.MatchString(cell)
+	}
+	return slices.ContainsFunc(readings, func(r dateReading) bool {
+		if r.hasZone || c.isPremiere {
+			return r.at.After(now.Add(clockSkew))
+		}
+		return r.at.After(now.Add(furthestZone))
+	})
 }

@@ -1,0 +1,77 @@
+package catalog_test
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+
+	"github.com/wick-cluster/wick/internal/operate/catalog"
+)
+
+// readColumn reads a catalogue whose last column is given as heading=cell.
+func readColumn(column string) error {
+	heading, cell, _ := strings.Cut(column, "=")
+	_, err := catalog.Parse(strings.NewReader("id,source," + heading + "\na,a.mp4,\"" + cell + "\"\n"))
+	return err
+}
+
+func TestARestrictionIsFoundHoweverItIsWritten(t *testing.T) {
+	tonight := time.Now().UTC().Add(10 * time.Hour)
+	columns := []string{
+		"x=" + tonight.Format(time.RFC3339), "x=" + tonight.Format(time.RFC1123), "premiere=" + tonight.Format(time.DateTime),
+		"x=" + tonight.In(time.FixedZone("", -11*3600)).Format(time.RFC1123Z),
+		"release_date=20991231", "release_date=20991231200000", "x=20991231T200000Z", "release_at=4102358400", "airDate=4102358400000",
+		"Release Date=73050", "launch=March 2099", "launch=2099-03", "=2099-03-01", "notes=Legal says that this must not be shown before 2099-03-01.",
+		"status=Taken down", "status=Not available", "status=NOT_PUBLISHED", "status=On hold", "status=ComingSoon", "status=suspended",
+		"status=No longer available", "workflowState=Pending review", "isactive=0", "videostatus=draft",
+		"DRM required=yes", "drm_type=widevine", "requiresDRM=1", "archived=true", "On hold=x", "drm_free=no",
+		"licence_start=1 Mar 01", "contractEnd=2001-03-01", "contractenddate=2001-03-01", "golive=2001-03-01", "rights=until 2001",
+	}
+	for _, layout := range []string{
+		"1/2/06", "02/01/06", "02.01.06", "2-Jan-06", "2 Jan 06", "1/2/06 15:04", time.RFC1123, time.RFC850, time.UnixDate,
+		"Monday, January 2, 2006", "January 2th 2006", "2. January 2006", "2006.01.02", "2006年1月2日", "02Jan2006",
+	} {
+		columns = append(columns, "x="+tonight.AddDate(4, 0, 0).Format(layout))
+	}
+	for _, column := range columns {
+		assert.ErrorContains(t, readColumn(column), "looks like a restriction", column)
+	}
+}
+
+func TestAHarmlessColumnIsOnlyIgnored(t *testing.T) {
+	inTokyo := time.Now().In(time.FixedZone("", 9*3600))
+	for _, column := range []string{
+		"delivery_id=10234", "delivered=2020-01-01", "Publisher=Studio 2000", "Age restriction=12", "license_id=10234", "licence_fee=5000",
+		"rights=© 2001 Studio", "rights_holder=Studio 2000", "published_at=2020-01-01", "published=1999", "validated=2020-01-01",
+		"accessibility=no", "interactive=no", "subtitles_available=no", "commentsEnabled=false", "state=New York", "status=Ready to air",
+		"archived=false", "drm_type=none", "DRM required=no", "drm_free=yes", "=a note",
+		"size=4102358400", "cms_id=20991231", "release_id=4102358400", "version=1.2.35", "sku=10-12-35", "runtime=73050", "original_title=May 2099",
+		"release_date=3/1/99", "release_date=19990301", "release_date=Mon, 01 Mar 1999 20:35:00 GMT", "created_at=1000000000",
+		"updated_at=" + inTokyo.Format(time.DateTime), "updated_at=" + inTokyo.Format(time.RFC3339Nano),
+		"updated_at=" + inTokyo.Format("Mon Jan 02 2006 15:04:05 GMT-0700"),
+	} {
+		assert.NoError(t, readColumn(column), column)
+	}
+	_, err := catalog.Parse(strings.NewReader("id,source,,\na,a.mp4\n"))
+	assert.NoError(t, err, "a row may end before the columns with no heading")
+}
+
+func TestSemicolonsPartCuesUnlessTheyMakeATimecode(t *testing.T) {
+	for _, cell := range []string{"0;00;40;15", "1;00;40;15", "10;00;40;15", "10;12;40;15", "00;01;10;15", "01;10;20;25", "5 0;00;40;15", "0;00;40;15;0;01;00;02", "00;00;40:15"} {
+		assert.ErrorContains(t, readColumn("cues="+cell), "timecode", cell)
+	}
+	for _, cell := range []string{"05;10;20;30", "10;20;30;40", "05;10;20;30;40", "03;06;09;12;15", "40;10;20;30", "05;30;60;90"} {
+		assert.NoError(t, readColumn("cues="+cell), cell)
+	}
+}
+
+func FuzzIgnoredColumn(f *testing.F) {
+	for _, seed := range []string{"airDate=Thu, 31 Dec 2099 00:00:00 GMT", "release=20991231", "=3/1/31", "cues=0;00;40;15"} {
+		f.Add(seed)
+	}
+	f.Fuzz(func(t *testing.T, column string) {
+		assert.NotPanics(t, func() { _ = readColumn(column) })
+	})
+}
