@@ -24,7 +24,9 @@ func TestADubStartsWithTheFirstPictureOfAMasterWhoseAudioLeads(t *testing.T) {
 	master := written(t, "Film.ts", whole[len(whole)/packet/12*packet:])
 	film := probe(t, e, master)
 	beepOf := func(plan *media.Plan) float64 { return hear(t, e, plan, 0)[0].Beep(1.8, 2.7) }
-	for _, file := range []string{videotest.Make(t, "dub.wav", "", audio(48_000, 3)), master} {
+	itsOwnAudio := filepath.Join(t.TempDir(), "own.wav") // which has the lead too, as its length shows
+	videotest.FFmpeg(t, "-v", "fatal", "-i", master, "-vn", itsOwnAudio)
+	for _, file := range []string{videotest.Make(t, "dub.wav", "", audio(48_000, 3)), master, itsOwnAudio} {
 		dub, _ := added(t, e, film, file)
 		assert.InDelta(t, beepOf(film), beepOf(dub), 0.005, file)
 	}
@@ -45,6 +47,9 @@ func TestTheDefaultAudioIsTheProgrammeWhereverThatLies(t *testing.T) {
 		"the word default":       {dubs: []string{"Film.de.wav", "Film.en.default.wav", "Film.wav"}, want: "Film.en.default.wav"},
 		"a silent master":        {own: silence, dubs: []string{"Film.wav"}, want: "Film.wav"},
 		"a described master":     {own: audio(48_000, 1), title: "English(AD)", dubs: []string{"Film.en.wav"}, want: "Film.en.wav"},
+		"AD in a film's name":    {own: audio(48_000, 1), title: "Dracula.AD.1972", dubs: []string{"Film.fr.wav"}, want: "Film.mkv"},
+		"a name in capitals":     {own: audio(48_000, 1), title: "AD.ASTRA", dubs: []string{"Film.fr.wav"}, want: "Film.mkv"},
+		"no description":         {own: audio(48_000, 1), title: "English(non-AD)", dubs: []string{"Film.fr.wav"}, want: "Film.mkv"},
 		"a master with the same": {own: audio(48_000, 1), dubs: []string{"Film.en.wav"}, want: "Film.mkv"},
 	} {
 		t.Run(name, func(t *testing.T) {

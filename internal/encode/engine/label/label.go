@@ -49,10 +49,11 @@ func Language(text string) string {
 var (
 	commentary  = regexp.MustCompile(`(?i)\b(commentary|commentaires?|(audio)?kommentar|comentarios?)\b`)
 	description = regexp.MustCompile(`(?i)\b(audio[ -]?des[ck]ri\w+|descriptive|described|(?-i:AD|DVS))\b`)
-	era         = regexp.MustCompile(`\d\d AD\b|\bAD \d\d`)
-	captions    = regexp.MustCompile(`(?i)\b(sdh|cc|hearing[ -]impaired)\b`)
-	forced      = regexp.MustCompile(`(?i)\bforced\b`)
-	notForced   = regexp.MustCompile(`(?i)\b(non|not)[ -]forced\b`)
+	// otherAD is a year, a denial, or a word of a name in capitals.
+	otherAD   = regexp.MustCompile(`\d\d AD\b|\bAD[ .]\d\d|\b(?i:no|non|without)[ -]AD\b|\bAD[ .][A-Z]{4,}`)
+	captions  = regexp.MustCompile(`(?i)\b(sdh|cc|hearing[ -]impaired)\b`)
+	forced    = regexp.MustCompile(`(?i)\bforced\b`)
+	notForced = regexp.MustCompile(`(?i)\b(non|not)[ -]forced\b`)
 )
 
 // Partial matches the titles of audio that lacks a part of the programme, such as the speech.
@@ -71,7 +72,7 @@ func Complete(t *media.Track, kind media.Kind, code, title string) {
 	case t.Role != media.Main:
 	case commentary.MatchString(title):
 		t.Role = media.Commentary
-	case kind == media.Audio && description.MatchString(era.ReplaceAllString(title, "")):
+	case kind == media.Audio && description.MatchString(otherAD.ReplaceAllString(title, "")):
 		t.Role = media.Description
 	case kind == media.Subtitles && captions.MatchString(title):
 		t.Role = media.Captions

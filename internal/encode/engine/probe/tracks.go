@@ -104,6 +104,11 @@ func planAudio(source demux.Source, addition *wire.Addition, plan *media.Plan, r
 	}
 	origin = firstPicture(scan, origin)
 	lead := audioLead(addition.Film)
+	// Without a picture, only its length shows that a dub was timed to the master's own audio.
+	fromWhole := (end - origin - recipe.MasterLength(addition.Film)).Abs()
+	if scan.Video.Kind != libav.Video && fromWhole < min(lead/2, 200*time.Millisecond) {
+		lead = 0
+	}
 	r.Container, r.AudioTracks, r.Origin = scan.Container, audioTracks, origin-lead+masterOf(addition.Film).Skipped
 
 	length, wanted := end-origin, recipe.MasterLength(addition.Film)-lead
