@@ -26,7 +26,10 @@ func TestADubStartsWithTheFirstPictureOfAMasterWhoseAudioLeads(t *testing.T) {
 	beepOf := func(plan *media.Plan) float64 { return hear(t, e, plan, 0)[0].Beep(1.8, 2.7) }
 	itsOwnAudio := filepath.Join(t.TempDir(), "own.wav") // which has the lead too, as its length shows
 	videotest.FFmpeg(t, "-v", "fatal", "-i", master, "-vn", itsOwnAudio)
-	for _, file := range []string{videotest.Make(t, "dub.wav", "", audio(48_000, 3)), master, itsOwnAudio} {
+	remade, _ := added(t, e, film, itsOwnAudio)
+	const halfAFrame = 0.02 // a WAV does not say how far into the recording its first sample lay
+	assert.InDelta(t, beepOf(film), beepOf(remade), halfAFrame)
+	for _, file := range []string{videotest.Make(t, "dub.wav", "", audio(48_000, 3)), master} {
 		dub, _ := added(t, e, film, file)
 		assert.InDelta(t, beepOf(film), beepOf(dub), 0.005, file)
 	}
