@@ -50,3 +50,17 @@ func TestASecondNodeOfThreeRestartsOnlyOnceTheFirstIsBack(t *testing.T) {
 	require.NoError(t, err)
 	require.True(t, now.Started.After(old.Started), "two nodes stop at once")
 }
+
+func TestARestartIsNotRefusedForANodeThatHasComeBack(t *testing.T) {
+	rig.Parallel(t)
+	c := rig.Up(t, rig.Options{Nodes: 3})
+	coordinator, _ := c.Coordinator()
+	first, second := c.Except(coordinator)[0], c.Except(coordinator)[1]
+	old, err := first.API.Restart(t.Context())
+	require.NoError(t, err)
+	_, err = second.API.Restart(t.Context())
+	require.NoError(t, err)
+	now, err := first.API.Process(t.Context())
+	require.NoError(t, err)
+	require.True(t, now.Started.After(old.Started), "two nodes stop at once")
+}

@@ -34,7 +34,12 @@ func (r *Roster) stop(ctx context.Context, id member.ID) error {
 		return err
 	}
 	delete(r.markedAt, id)
-	err := r.Consensus.Spare(ctx, append(r.stopping(), id)...)
+	away := r.stopping()
+	err := r.Consensus.Spare(ctx, append(slices.Clip(away), id)...)
+	// A refusal takes seconds, in which a node that was restarting may have come back.
+	if stillAway := r.stopping(); err != nil && len(stillAway) < len(away) {
+		err = r.Consensus.Spare(ctx, append(stillAway, id)...)
+	}
 	if err != nil {
 		r.unmark(ctx, name)
 	}
