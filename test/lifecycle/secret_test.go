@@ -7,6 +7,7 @@ import (
 	"context"
 	"net/http"
 	"os"
+	"regexp"
 	"strings"
 	"sync"
 	"testing"
@@ -120,7 +121,9 @@ func TestAnInterruptedRotationGoesOnAndLosesNothing(t *testing.T) {
 	rig.Await(t, "the node is seen to be down", func() bool { return c.Nodes[0].Status().NodesUp == 4 })
 
 	cold := c.NewTitles(2)
-	for i, step := range []string{"2/4", "1/4"} {
+	// The first kill may come just after a third node was asked to restart. That one can start on the second run's
+	// secret, which then has only three to restart.
+	for i, step := range []*regexp.Regexp{regexp.MustCompile(`^2/4`), regexp.MustCompile(`^1/[34]`)} {
 		cmd := rig.Command(rig.Binary(t), "secret", "rotate", "--cluster", clusterFile(c))
 		out, err := cmd.StdoutPipe()
 		require.NoError(t, err)
@@ -129,7 +132,7 @@ func TestAnInterruptedRotationGoesOnAndLosesNothing(t *testing.T) {
 		said := ""
 		for lines := bufio.NewScanner(out); lines.Scan(); {
 			said += lines.Text() + "\n"
-			if strings.HasPrefix(lines.Text(), step) {
+			if step.MatchString(lines.Text()) {
 				require.NoError(t, cmd.Process.Kill())
 			}
 		}
