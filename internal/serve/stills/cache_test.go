@@ -74,6 +74,9 @@ func TestASilentSourceHoldsUpNoOtherTitlesStills(t *testing.T) {
 				assert.Error(t, err)
 			})
 		}
+		// A still keeps its turn for the second that it takes to find its source silent. Those begin on whole
+		// seconds, and a poster that came at the same instant would race them.
+		time.Sleep(1500 * time.Millisecond)
 		for n := range 20 {
 			time.Sleep(2 * time.Second)
 			asked := time.Now()
