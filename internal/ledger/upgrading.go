@@ -72,13 +72,13 @@ func (l *Ledger) Encode(c Command) ([]byte, error) {
 func (c Command) Needs() member.Version {
 	version := member.Version5
 	if len(c.Titles) > 0 { // they may have this program's recipe
-		version = member.Version7
+		version = member.Version8
 	}
 	if c.Requires != 0 || len(c.IfFewer) > 0 || c.Growth != nil {
-		version = member.Version7
+		version = max(version, member.Version7)
 	}
 	if c.Merge != nil && slices.ContainsFunc(c.Merge.Titles, func(t merge.Title) bool { return len(t.RestrictedFiles) > 0 || t.KnowsStaging() }) {
-		version = member.Version7
+		version = max(version, member.Version7)
 	}
 	for _, next := range c.Then {
 		version = max(version, next.Needs())

@@ -13,10 +13,11 @@ const (
 	Version5
 	Version6
 	Version7
+	Version8
 
 	// Previous is the version of 0.4, the oldest that may run beside this program.
 	// Data of every version is read.
 	Previous = Version4
 	// Newest is the version of this program.
-	Newest = Version7
+	Newest = Version8
 )
