@@ -2,9 +2,10 @@
 package known
 
 import (
+	"cmp"
 	"fmt"
+	"regexp"
 	"runtime"
-	"strings"
 	"sync"
 
 	"github.com/stretchr/testify/require"
@@ -17,20 +18,44 @@ type Test interface {
 	Errorf(format string, args ...any)
 }
 
-// Bug runs the assertions that would hold without the bug, and fails the test if they all do.
-// Set the scene before the call, so that a fault there is not taken for the bug.
+const gone = "the known bug is gone: make this an ordinary test, and take it out of the README's known issues"
+
+// Bug runs the assertions that would hold without the bug. The test fails if they all do, or if one fails with a
+// message that the regular expression symptom does not match, so that the bug can't hide another.
+//
+// Set the scene before the call, and leave nothing in it to chance: seed it, or repeat it until the bug shows.
 // The README's known issues must name the test.
-func Bug(t Test, right func(t require.TestingT)) {
+func Bug(t Test, symptom string, right func(t require.TestingT)) {
 	t.Helper()
 	var seen failures
 	var running sync.WaitGroup
 	running.Go(func() { right(&seen) }) // FailNow ends its goroutine
 	running.Wait()
 	if len(seen.messages) == 0 {
-		t.Errorf("the known bug is gone: make this an ordinary test, and take it out of the README's known issues")
-		return
+		t.Errorf(gone)
 	}
-	t.Logf("failed as expected:%s", strings.Join(seen.messages, "\n"))
+	expected := regexp.MustCompile(symptom)
+	for _, message := range seen.messages {
+		if expected.MatchString(message) {
+			t.Logf("failed as expected:%s", message)
+		} else {
+			t.Errorf("failed, but not as the known bug does (%s):%s", symptom, message)
+		}
+	}
+}
+
+// Excess is Bug for a figure that ought to be at most limit. The test fails if it is, or if it is over worst,
+// which is the most that the README admits.
+func Excess[N cmp.Ordered](t Test, figure, limit, worst N) {
+	t.Helper()
+	switch {
+	case figure <= limit:
+		t.Errorf(gone)
+	case figure <= worst:
+		t.Logf("failed as expected: %v is over %v", figure, limit)
+	default:
+		t.Errorf("the known bug has got worse: %v is over %v, and ought to be at most %v", figure, worst, limit)
+	}
 }
 
 type failures struct {

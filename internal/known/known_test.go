@@ -1,6 +1,7 @@
 package known
 
 import (
+	"math"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -13,13 +14,29 @@ func (*outcome) Helper()                 {}
 func (*outcome) Logf(string, ...any)     {}
 func (o *outcome) Errorf(string, ...any) { o.failed = true }
 
-func TestOnlyABugThatIsGoneFailsItsTest(t *testing.T) {
-	var soft, hard, gone outcome
-	Bug(&soft, func(t require.TestingT) { assert.Equal(t, 1, 2) })
-	Bug(&hard, func(t require.TestingT) {
+func TestABugsTestPassesOnlyWhileItFailsAsExpected(t *testing.T) {
+	fails := func(right func(require.TestingT)) bool {
+		var o outcome
+		Bug(&o, "actual *: 2", right)
+		return o.failed
+	}
+	assert.False(t, fails(func(t require.TestingT) { assert.Equal(t, 1, 2) }))
+	assert.False(t, fails(func(t require.TestingT) {
 		require.Equal(t, 1, 2)
 		panic("a failed requirement must end the check")
-	})
-	Bug(&gone, func(t require.TestingT) { assert.Equal(t, 1, 1) })
-	assert.Equal(t, []outcome{{}, {}, {failed: true}}, []outcome{soft, hard, gone})
+	}))
+	assert.True(t, fails(func(t require.TestingT) { assert.Equal(t, 1, 1) }), "it is gone")
+	assert.True(t, fails(func(t require.TestingT) { assert.Equal(t, 1, 3) }), "it has changed")
+	assert.True(t, fails(func(t require.TestingT) {
+		assert.Equal(t, 1, 2)
+		assert.Empty(t, "text")
+	}), "it hides another")
+}
+
+func TestAFiguresTestPassesOnlyBetweenItsLimitAndItsWorst(t *testing.T) {
+	for figure, fails := range map[float64]bool{0: true, 1: true, 2: false, 3: false, 4: true, math.NaN(): true} {
+		var o outcome
+		Excess(&o, figure, 1, 3)
+		assert.Equal(t, fails, o.failed, figure)
+	}
 }

@@ -40,5 +40,5 @@ func TestAReplyOutlastsASlowRestartBehindTheFront(t *testing.T) {
 		reply = rig.Get(t.Context(), front.Balancer+title+"360p/0.m4s")
 		return reply.Status == ok
 	})
-	known.Bug(t, func(t require.TestingT) { require.NoError(t, reply.Err) })
+	known.Bug(t, "unexpected EOF|connection reset", func(t require.TestingT) { require.NoError(t, reply.Err) })
 }

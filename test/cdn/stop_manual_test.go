@@ -25,5 +25,5 @@ func TestAReplyOutlastsAStopHoweverSlowItsViewer(t *testing.T) {
 	require.NoError(t, syscall.Kill(node.ProcessID(), syscall.SIGTERM))
 	rig.Await(t, "the node ends", func() bool { return !node.Running() })
 	_, cut := io.Copy(io.Discard, reply.Body)
-	known.Bug(t, func(t require.TestingT) { require.NoError(t, cut) })
+	known.Bug(t, "unexpected EOF|connection reset", func(t require.TestingT) { require.NoError(t, cut) })
 }

@@ -22,7 +22,7 @@ func TestTheKnownIssuesNameTheTestsOfOpenBugs(t *testing.T) {
 	for file, tests := range matches(t, "_test.go", `(?ms)^func (Test\w+\([^\n]*\{$.*?^\})`) {
 		for _, test := range tests {
 			name, body, _ := strings.Cut(test, "(")
-			open := strings.Contains(body, "known."+"Bug(")
+			open := strings.Contains(body, "known."+"Bug(") || strings.Contains(body, "known."+"Excess(")
 			assert.Equal(t, open, listed[name], "%s in %s: a test of an open bug, and no other, is a known issue's", name, file)
 			delete(missing, name)
 		}

@@ -197,10 +197,10 @@ func TestCoordinatorWithThriceTooMuchWorkKeepsItsPaceAndRefusesTheRestInTime(t *
 	for _, m := range minutes[4:] {
 		assert.Greater(t, m.Saved, minutes[3].Saved*3/10)
 	}
-	known.Bug(t, func(t require.TestingT) {
-		assert.Less(t, all.Stalls(), 0.005)
-		assert.Zero(t, all.LateSeeks, "late seeks") // from none to four, with any change of the scheduler
-	})
+	known.Excess(t, all.Stalls(), 0.005, 0.15)
+	if all.LateSeeks > 0 { // they go from none to four with any change of the scheduler
+		known.Excess(t, all.LateSeeks, 0, 4)
+	}
 }
 
 func TestBurstAndTheLossOfHalfTheNodesRefuseNobodyWhoIsWatching(t *testing.T) {

@@ -53,7 +53,7 @@ func TestACrawlerShortensNoMoreLaddersWhileSlotsAreShort(t *testing.T) {
 		lost += (wholeLadders(0) - wholeLadders(4)) / evenings
 	}
 	t.Logf("the crawlers cost %.1f%% of viewers their whole ladder", 100*lost)
-	known.Bug(t, func(t require.TestingT) { assert.LessOrEqual(t, lost, 0.0) })
+	known.Excess(t, lost, 0, 0.045)
 }
 
 func TestTheLossOfTwoNodesOfFiveStallsNobody(t *testing.T) {
@@ -71,7 +71,7 @@ func TestTheLossOfOneHostOfThreeStallsNobody(t *testing.T) {
 	require.NoError(t, err)
 	c.Steered = 1
 	assert.Less(t, evening.Sum(play(t, c)).Stalls(), 0.001)
-	known.Bug(t, func(t require.TestingT) { assert.Less(t, evening.Sum(unsteered).Stalls(), 0.001) })
+	known.Excess(t, evening.Sum(unsteered).Stalls(), 0.001, 0.012)
 }
 
 // They ask for no segment in their first minute, just as a crawler of playlists never does.
@@ -84,7 +84,7 @@ func TestViewersWhoseOpeningsACDNHoldsAreAdmittedOnlyAsFarAsTheyFit(t *testing.T
 	c.Nameless = 1
 	nameless, err := evening.Run(c)
 	require.NoError(t, err)
-	known.Bug(t, func(t require.TestingT) { assert.Less(t, evening.Sum(nameless).Stalls(), 0.001) })
+	known.Excess(t, evening.Sum(nameless).Stalls(), 0.001, 0.42)
 }
 
 func TestATenfoldFloodOfASmallClusterStallsNobody(t *testing.T) {
@@ -109,10 +109,8 @@ func TestAFloodOfRealVideoOnNodesOfOneSlotHarmsNobodyWhoIsLetIn(t *testing.T) {
 		minutes = append(minutes, more...)
 	}
 	all := evening.Sum(minutes)
-	known.Bug(t, func(t require.TestingT) {
-		assert.Zero(t, all.Late+all.Dropped, "first segments that were late or refused")
-		assert.Less(t, all.Stalls(), 0.001)
-	})
+	known.Excess(t, all.Late+all.Dropped, 0, 30) // first segments that were late or refused
+	known.Excess(t, all.Stalls(), 0.001, 0.03)
 }
 
 // The loss takes both copies of a quarter of what was saved, and the survivors must make that too.
@@ -122,5 +120,5 @@ func TestTheLossOfHalfOfAFullClusterStallsNobody(t *testing.T) {
 	c.FaultAt, c.Lost = 9*time.Minute, 0.5
 	after := evening.Sum(play(t, c)[9:])
 	assert.Zero(t, after.Shed, "refused watchers")
-	known.Bug(t, func(t require.TestingT) { assert.Less(t, after.Stalls(), 0.001) })
+	known.Excess(t, after.Stalls(), 0.001, 0.05)
 }

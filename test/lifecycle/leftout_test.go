@@ -37,5 +37,5 @@ func TestATakedownHoldsAtANodeThatARecoveryGaveUp(t *testing.T) {
 
 func TestATakedownOutwaitsALongLeaseThatWasLostWithEveryLedger(t *testing.T) {
 	status := takeDownWithout(t, "10m")
-	known.Bug(t, func(t require.TestingT) { require.NotEqual(t, http.StatusOK, status) })
+	known.Bug(t, "Should not be: 200", func(t require.TestingT) { require.NotEqual(t, http.StatusOK, status) })
 }

@@ -19,7 +19,7 @@ func TestANodeThatAwaitsItsBackupAsksForNoViewers(t *testing.T) {
 	require.Contains(t, recoverAll(t, c), "serves no media")
 	reply := c.Nodes[2].Get("/readyz")
 	require.NoError(t, reply.Err)
-	known.Bug(t, func(t require.TestingT) {
+	known.Bug(t, "actual *: 200", func(t require.TestingT) {
 		require.Equal(t, http.StatusServiceUnavailable, reply.Status)
 		require.Contains(t, string(reply.Body), "restore")
 	})

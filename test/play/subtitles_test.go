@@ -69,5 +69,5 @@ func TestShakaShowsALessThanSign(t *testing.T) {
 	}
 	require.Equal(t, text, shown("hls.js"))
 	byShaka := shown("shaka")
-	known.Bug(t, func(t require.TestingT) { require.Equal(t, text, byShaka) })
+	known.Bug(t, `actual *: "I ?"`, func(t require.TestingT) { require.Equal(t, text, byShaka) })
 }

@@ -49,6 +49,6 @@ func TestALateStartAtALossyOrSlowNodeIsCharged(t *testing.T) {
 func TestALateStartIsChargedFromTheFirstSecondOfAnAilment(t *testing.T) {
 	for _, strike := range ailments {
 		atOnce := charged(t, 0, strike)
-		known.Bug(t, func(t require.TestingT) { require.True(t, atOnce) })
+		known.Bug(t, "Should be true", func(t require.TestingT) { require.True(t, atOnce) })
 	}
 }

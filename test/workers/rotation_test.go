@@ -47,5 +47,5 @@ func TestAWorkerThatSleptThroughARotationWorksOn(t *testing.T) {
 	said := func(text string) bool { return strings.Contains(worker.Log()[before:], text) }
 	worker.Send(syscall.SIGCONT)
 	rig.Await(t, "the worker meets a member", func() bool { return said(isBack) || said(isLost) })
-	known.Bug(t, func(t require.TestingT) { require.False(t, said(isLost)) })
+	known.Bug(t, "Should be false", func(t require.TestingT) { require.False(t, said(isLost)) })
 }

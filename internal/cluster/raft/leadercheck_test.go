@@ -259,7 +259,7 @@ func TestTwoJurorsBehindOneLossyLinkOustNoSoundLeader(t *testing.T) {
 			}
 		})
 		time.Sleep(memory)
-		known.Bug(t, func(t require.TestingT) { require.Zero(t, s.oustings()) })
+		known.Excess(t, s.oustings(), 0, 2)
 	})
 }
 

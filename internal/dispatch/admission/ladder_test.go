@@ -236,5 +236,5 @@ func TestViewersWhoAllComeBeforeAnyHasResumedAreNoCrowd(t *testing.T) {
 		}
 	}
 	fit := int(slots * media.SegmentLength / listed[0])
-	known.Bug(t, func(t require.TestingT) { assert.LessOrEqual(t, admitted, fit) })
+	known.Excess(t, admitted, fit, 300)
 }

@@ -114,7 +114,7 @@ func TestAReloadInASavedStretchKeepsItsLadder(t *testing.T) {
 
 func TestAReloadAtAnotherNodeKeepsItsLadder(t *testing.T) {
 	rungs := rungsAfterReload(t, false)
-	known.Bug(t, func(t require.TestingT) { require.Equal(t, media.Tiers, rungs) })
+	known.Bug(t, "actual *: 0", func(t require.TestingT) { require.Equal(t, media.Tiers, rungs) })
 }
 
 // rungsAfterReload is what a full cluster gives a viewer who had the whole ladder, and is playing saved segments.
@@ -138,5 +138,5 @@ func TestACrawlerOfSavedSegmentsThatTakesTicketsShutsNobodyOut(t *testing.T) {
 		r.demand(1, &wire.Demand{Requests: []wire.Request{{Viewer: viewer, Ask: opening, In: 19}}})
 		r.pass(40 * time.Millisecond)
 	}
-	known.Bug(t, func(t require.TestingT) { require.False(t, r.View(r.now).Full) })
+	known.Bug(t, "Should be false", func(t require.TestingT) { require.False(t, r.View(r.now).Full) })
 }

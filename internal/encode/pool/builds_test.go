@@ -185,5 +185,5 @@ func TestADecoderThatErrsOnlyBeyondItsSamplesMakesNoSegment(t *testing.T) {
 	right, err := tryPart(audio, plan, media.Key{}, 0)
 	require.NoError(t, err)
 	other, err := tryPart(barred(t, "h264", 100), plan, media.Key{}, 0)
-	known.Bug(t, func(t require.TestingT) { require.True(t, err != nil || bytes.Equal(right, other)) })
+	known.Bug(t, "Should be true", func(t require.TestingT) { require.True(t, err != nil || bytes.Equal(right, other)) })
 }

@@ -177,7 +177,7 @@ func TestAShortSceneOfUnmarkedVideoIsFoundInALongTitleByItsBytes(t *testing.T) {
 func TestAShortSceneOfUnmarkedVideoIsFoundAmongHeavierScenes(t *testing.T) {
 	t.Parallel()
 	plan := probeAllRungs(t, newEncoder(t), longWithUnmarkedVideo(t, ",noise=alls=30:allf=t"))
-	known.Bug(t, func(t require.TestingT) { assert.InDelta(t, 50, plan.FrameRate(), 0) })
+	known.Bug(t, "between 50 and 25", func(t require.TestingT) { assert.InDelta(t, 50, plan.FrameRate(), 0) })
 }
 
 func TestTelecineKeepsEveryFrameWhereverItsTitleStarts(t *testing.T) {

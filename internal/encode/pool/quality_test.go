@@ -220,7 +220,7 @@ func TestTextThatScrollsByNinthsOfALineTakesFewBits(t *testing.T) {
 func TestEveryPageOfScrollingTextTakesFewBits(t *testing.T) {
 	t.Parallel()
 	cost := scrollingCost(t, halfLines, "14")
-	known.Bug(t, func(t require.TestingT) { assert.Less(t, cost, 1.5) })
+	known.Excess(t, cost, 1.5, 1.6)
 }
 
 // Each part begins with a keyframe, which codes the whole background again.
@@ -232,7 +232,7 @@ func TestAStillCameraTakesFewBits(t *testing.T) {
 	)
 	scene := background + "[back];" + passerBy + "[front];[back][front]overlay=x=2*n:y=100,trim=end_frame=192"
 	cost := costOverMedium(t, videotest.Make(t, "a.mp4", master, scene), media.R360)
-	known.Bug(t, func(t require.TestingT) { assert.Less(t, cost, 1.5) })
+	known.Excess(t, cost, 1.5, 3.7)
 }
 
 func TestBlackCardsDoNotMisleadTheDeclaredAverage(t *testing.T) {

@@ -340,5 +340,5 @@ func TestNoTwoRungsOfTheStandardLadderHaveOneSize(t *testing.T) {
 	for _, rung := range plan.Ladder() {
 		heights = append(heights, recipeOf(t, plan).Rungs[rung.InRecipe()].Height)
 	}
-	known.Bug(t, func(t require.TestingT) { assert.Equal(t, []int{360, 480, 720}, heights) })
+	known.Bug(t, "360, 480, 720, 720", func(t require.TestingT) { assert.Equal(t, []int{360, 480, 720}, heights) })
 }

@@ -60,7 +60,7 @@ func TestAPaintedRowKeepsARightHalfThatCameFirst(t *testing.T) {
 	plan := probe(t, e, beside(t, map[string]string{".scc": sccHeader + "00:00:01;00\t9429 947a ceef ae80 9470 d9e5 73ae"}))
 	shown := strings.Join(cues(t, e, plan, 0), "")
 	require.Contains(t, shown, "Yes.")
-	known.Bug(t, func(t require.TestingT) { require.Contains(t, shown, "Yes. No.") })
+	known.Bug(t, `Yes\..* does not contain`, func(t require.TestingT) { require.Contains(t, shown, "Yes. No.") })
 }
 
 func slowFilm(t *testing.T, seconds int) string {

@@ -133,7 +133,7 @@ func TestAConfinedProgramChangesNoFileOnAKernelWithoutLandlock(t *testing.T) {
 func TestAnOldEncoderReadsNoFileOnAKernelWithoutLandlock(t *testing.T) {
 	t.Parallel()
 	can := powersWithoutLandlock(t)
-	known.Bug(t, func(t require.TestingT) { require.NotContains(t, can, "read") })
+	known.Bug(t, `{"read"} should not contain`, func(t require.TestingT) { require.NotContains(t, can, "read") })
 }
 
 func TestAProgramThatCannotStartSaysWhy(t *testing.T) {

@@ -25,7 +25,7 @@ func TestAShortNoticeInPlainTextBreaksNoTitle(t *testing.T) {
 	})
 	_, err := readAll(open(t, newLibrary(t), record))
 	require.Error(t, err)
-	known.Bug(t, func(t require.TestingT) { require.NotErrorIs(t, err, encode.ErrSource) })
+	known.Bug(t, "and has 9", func(t require.TestingT) { require.NotErrorIs(t, err, encode.ErrSource) })
 }
 
 func TestAShareThatDropsOffAUsedMountPointBreaksNoTitle(t *testing.T) {
@@ -36,7 +36,7 @@ func TestAShareThatDropsOffAUsedMountPointBreaksNoTitle(t *testing.T) {
 	require.NoError(t, os.MkdirAll(filepath.Join(mountPoint, "from before the mount"), 0o700))
 	_, err := readAll(open(t, newLibrary(t), record))
 	require.Error(t, err)
-	known.Bug(t, func(t require.TestingT) { require.NotErrorIs(t, err, encode.ErrSource) })
+	known.Bug(t, "no such file", func(t require.TestingT) { require.NotErrorIs(t, err, encode.ErrSource) })
 }
 
 func TestAnOverwrittenMasterPlaysOnFromItsGenerationAtGoogle(t *testing.T) {
@@ -57,5 +57,5 @@ func TestAnOverwrittenMasterPlaysOnFromItsGenerationAtGoogle(t *testing.T) {
 	bucket.put(edited(0))
 	overwritten.Store(true)
 	_, err := readAll(open(t, newLibrary(t), record))
-	known.Bug(t, func(t require.TestingT) { require.NoError(t, err) })
+	known.Bug(t, "has changed since it was imported", func(t require.TestingT) { require.NoError(t, err) })
 }

@@ -461,6 +461,6 @@ func TestATakedownWaitsForTheLoanOfANodeThatHasStopped(t *testing.T) {
 		require.True(t, c.nodes[4].Lend(loan))
 		c.nodes[4].stop()
 		took := c.takeDown(withdrawal)
-		known.Bug(t, func(t require.TestingT) { require.GreaterOrEqual(t, took, loan) })
+		known.Bug(t, `"0s" is not greater`, func(t require.TestingT) { require.GreaterOrEqual(t, took, loan) })
 	})
 }

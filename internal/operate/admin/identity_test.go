@@ -296,7 +296,7 @@ func TestAFilmThatAnEarlierReleaseDeletedStaysSoUnderANewName(t *testing.T) {
 	s.must(api.Catalog{}, s.scan("/library/"))
 	onAir := s.onAir()
 	require.Contains(t, onAir, "c")
-	known.Bug(t, func(t require.TestingT) { require.NotContains(t, onAir, "b") })
+	known.Bug(t, `should not contain "b"`, func(t require.TestingT) { require.NotContains(t, onAir, "b") })
 }
 
 func TestAnEarlierMasterInTheFolderIsPassedOver(t *testing.T) {

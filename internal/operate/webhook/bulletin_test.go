@@ -53,5 +53,5 @@ func TestAFurtherHookTakesLittleMemoryForEachTitle(t *testing.T) {
 // live, a coordinator needs half for a million titles without any hook.
 func TestTheHooksOfTheLargestCatalogueFitTheSmallestNode(t *testing.T) {
 	live := bytesOfAFurtherHook(t) * MaxHooks * 1_000_000
-	known.Bug(t, func(t require.TestingT) { require.Less(t, live, 512<<20) })
+	known.Excess(t, live, 512<<20, 1<<30)
 }

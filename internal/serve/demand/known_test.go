@@ -37,19 +37,19 @@ func TestAStartWhoseOwnEncodeIsSlowIsRefusedInTime(t *testing.T) {
 }
 
 func TestASeekToJustAfterASavedSegmentIsRefusedInTime(t *testing.T) {
-	known.Bug(t, func(t require.TestingT) {
+	known.Bug(t, "Should be true", func(t require.TestingT) {
 		require.True(t, answeredInTime(demand.Hint{}, demand.Surroundings{Follows: true}, standsStill))
 	})
 }
 
 func TestAWaitForRoomCountsAtAnotherNodeToo(t *testing.T) {
 	took := startAfterWaitingForRoom(t, false)
-	known.Bug(t, func(t require.TestingT) { require.Less(t, took, 3*time.Second) })
+	known.Excess(t, took, 3*time.Second, 4500*time.Millisecond)
 }
 
 func TestAStartOfAPlayerThatSkipsIsAnsweredInTime(t *testing.T) {
 	answered := answeredInTime(demand.Hint{Skips: true}, demand.Surroundings{}, goesOn)
-	known.Bug(t, func(t require.TestingT) { require.True(t, answered) })
+	known.Bug(t, "Should be true", func(t require.TestingT) { require.True(t, answered) })
 }
 
 func TestANodeThatPausesTwiceBeforeItReadsItsLinkRefusesNobodyWhoIsWatching(t *testing.T) {
@@ -57,7 +57,7 @@ func TestANodeThatPausesTwiceBeforeItReadsItsLinkRefusesNobodyWhoIsWatching(t *t
 	p.now = p.now.Add(2 * time.Second)
 	p.Tick(p.now)
 	p.pass(time.Second) // the coordinator's answers were there all along
-	known.Bug(t, func(t require.TestingT) { require.NoError(t, *answer) })
+	known.Bug(t, "no majority", func(t require.TestingT) { require.NoError(t, *answer) })
 }
 
 func TestAViewerPlaysOnThroughFullDisksAtANodeThatCanNotEncode(t *testing.T) {
@@ -67,7 +67,7 @@ func TestAViewerPlaysOnThroughFullDisksAtANodeThatCanNotEncode(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
 		defer cancel()
 		_, err := r.Await(ctx, watching())
-		known.Bug(t, func(t require.TestingT) { require.NoError(t, err) })
+		known.Bug(t, "deadline exceeded", func(t require.TestingT) { require.NoError(t, err) })
 	})
 }
 
@@ -82,7 +82,7 @@ func TestAResumeThatAnotherNodeRefusedGetsNothingUnsaved(t *testing.T) {
 
 		resume.Arrived = time.Now()
 		outcome, _ := second.Await(t.Context(), resume)
-		known.Bug(t, func(t require.TestingT) { require.False(t, outcome.Unsaved) })
+		known.Bug(t, "Should be false", func(t require.TestingT) { require.False(t, outcome.Unsaved) })
 	})
 }
 
@@ -94,7 +94,7 @@ func TestANodeThatIsCutOffFromABareMajorityServesNothingUnsaved(t *testing.T) {
 		r.peers.Partition(1)
 		time.Sleep(2 * time.Second)
 		outcome, _ := r.Await(t.Context(), watching())
-		known.Bug(t, func(t require.TestingT) { require.False(t, outcome.Unsaved) })
+		known.Bug(t, "Should be false", func(t require.TestingT) { require.False(t, outcome.Unsaved) })
 	})
 }
 
@@ -106,5 +106,5 @@ func TestAViewerWhoComesFromACDNsOpeningIsNoStart(t *testing.T) {
 	p.pass(34 * time.Second)
 	r.Key.Index = 15
 	starts := p.Seen(p.now, r, demand.Surroundings{Ahead: 1})
-	known.Bug(t, func(t require.TestingT) { require.False(t, starts) })
+	known.Bug(t, "Should be false", func(t require.TestingT) { require.False(t, starts) })
 }

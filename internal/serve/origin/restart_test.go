@@ -56,6 +56,6 @@ func TestAWarmStartAtARestartedNodeIsAnsweredInTime(t *testing.T) {
 		began, w := time.Now(), newRestartedWorld(t, 2*time.Second)
 		w.save(segment(0), 1)
 		w.get("/titles/film/720p/0.m4s")
-		known.Bug(t, func(t require.TestingT) { require.LessOrEqual(t, time.Since(began), promised[true]) })
+		known.Excess(t, time.Since(began), promised[true], 2*time.Second)
 	})
 }

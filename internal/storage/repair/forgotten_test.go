@@ -31,5 +31,5 @@ func TestDeletingOldRevisionsErasesOrNamesOneThatOnlyTheArchiveKnows(t *testing.
 	}
 	require.Eventually(t, func() bool { return c.cleared() || named() }, patience, poll)
 	erased := len(c.objects()) == 0
-	known.Bug(t, func(t require.TestingT) { require.True(t, erased || named()) })
+	known.Bug(t, "Should be true", func(t require.TestingT) { require.True(t, erased || named()) })
 }

@@ -125,5 +125,5 @@ func TestALostRevisionHoldsUpNoDrainOnceItsTitleIsBack(t *testing.T) {
 	plan.Named, plan.Salt = true, "another"
 	c.Apply(ledger.Command{Titles: []media.Title{{ID: c.segments[0].Key.Title.At(2), Plan: plan}}})
 	require.Eventually(t, func() bool { return string(noted()) != before }, patience, poll)
-	known.Bug(t, func(t require.TestingT) { require.Nil(t, noted()) })
+	known.Bug(t, "Expected nil", func(t require.TestingT) { require.Nil(t, noted()) })
 }

@@ -194,7 +194,7 @@ func TestAHiddenEditBeyondTheSampleMakesNoSegmentBeforeItsAudit(t *testing.T) {
 	u := newUndigested(t, 36)
 	u.write(1)
 	err := u.play()
-	known.Bug(t, func(t require.TestingT) { require.Error(t, err) })
+	known.Bug(t, "got nil", func(t require.TestingT) { require.Error(t, err) })
 }
 
 func TestSumsGoWithTheirLastTitle(t *testing.T) {

@@ -18,14 +18,14 @@ func TestASegmentKeepsItsBytesThoughARecoveryLostItsRecord(t *testing.T) {
 	require.Equal(t, 1, next.merge(t, lost.backUp(t), keyOf(1)).Conflicts)
 	record, _, err := next.Record(media.Key{Title: "a"})
 	require.NoError(t, err)
-	known.Bug(t, func(t require.TestingT) { require.Equal(t, media.Sum([]byte("first")), record.Digest) })
+	known.Bug(t, "actual *: media.Digest{0xd7, 0x52,", func(t require.TestingT) { require.Equal(t, media.Sum([]byte("first")), record.Digest) })
 }
 
 func TestARestoreKeepsTwoOldRevisionsWithOneNumber(t *testing.T) {
 	lost, next := newCluster(t, time.Minute, "body"), newCluster(t, time.Hour)
 	next.origin.Cluster = lost.origin.Cluster
 	result := next.merge(t, lost.backUp(t), keyOf(1))
-	known.Bug(t, func(t require.TestingT) { require.Empty(t, result.LeftOut) })
+	known.Bug(t, `was \[a\]`, func(t require.TestingT) { require.Empty(t, result.LeftOut) })
 }
 
 func TestADeletedTitleDoesNotReturnWithARevisionThatTheDeletionNeverSaw(t *testing.T) {
@@ -34,5 +34,5 @@ func TestADeletedTitleDoesNotReturnWithARevisionThatTheDeletionNeverSaw(t *testi
 	backup := lost.must(t, replaceWith(second)).backUp(t)
 	back.must(t, ledger.Command{Delete: []ledger.Deletion{{ID: "a", Whole: true}}}).merge(t, backup, keyOf(1))
 	title := back.current(t, "a")
-	known.Bug(t, func(t require.TestingT) { require.Nil(t, title) })
+	known.Bug(t, `ID:"a~2"`, func(t require.TestingT) { require.Nil(t, title) })
 }
