@@ -19,7 +19,7 @@ func (f fixture) must(c Command) *Result {
 }
 
 func (f fixture) current(id media.TitleID) *media.Title {
-	t, _, err := f.Current(id)
+	t, _, err := f.Newest(id)
 	require.NoError(f.t, err)
 	return t
 }

@@ -58,7 +58,7 @@ func TestADeletionDecidesEveryValueAndYieldsToAny(t *testing.T) {
 		f.run(Command{Since: seen, Edits: []Edit{{
 			ID: "film", Name: new("Late"), Popularity: new(9.0), Withdrawn: new(true), From: new(media.Date(1)), Until: new(media.Date(2)),
 		}}})
-		current, _, err := f.Current("film")
+		current, _, err := f.Newest("film")
 		require.NoError(t, err)
 		require.Equal(t, &again, current)
 	})

@@ -69,7 +69,7 @@ func (l *Ledger) ChangedSince(version uint64) (ids []media.TitleID, now uint64, 
 type Catalogue interface {
 	ChangedSince(version uint64) (ids []media.TitleID, now uint64, ok bool)
 	TitlesByPopularity(after *media.Title, limit int) ([]*media.Title, error)
-	Current(media.TitleID) (*media.Title, bool, error)
+	Newest(media.TitleID) (*media.Title, bool, error)
 }
 
 // Follower keeps a reader's copy of the current revisions up to date. It walks the catalogue once,
@@ -114,7 +114,7 @@ func (f *Follower) Next(c Catalogue, limit int) (news News, err error) {
 	}
 	for ; len(next.changed) > 0 && len(news.Titles)+len(news.Gone) < limit && err == nil; next.changed = next.changed[1:] {
 		var title *media.Title
-		title, _, err = c.Current(next.changed[0])
+		title, _, err = c.Newest(next.changed[0])
 		if title != nil {
 			news.Titles = append(news.Titles, title)
 		} else {

@@ -91,7 +91,7 @@ func TestOldLogsLeaveLedgersThatTodaysRulesReadAndChange(t *testing.T) {
 }
 
 func requireCurrent(f fixture, id media.TitleID, holds func(*media.Title) bool) {
-	current, _, err := f.Current(id)
+	current, _, err := f.Newest(id)
 	require.NoError(f.t, err)
 	require.True(f.t, holds(current), "%s is %+v", id, current)
 }

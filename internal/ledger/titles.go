@@ -85,8 +85,8 @@ func (l *Ledger) Title(id media.TitleID) (*media.Title, bool, error) {
 	return t, ok, err
 }
 
-// Current looks up the newest revision of a title.
-func (l *Ledger) Current(id media.TitleID) (*media.Title, bool, error) {
+// Newest looks up the last revision of a title, which may be staged. Viewers get Live.
+func (l *Ledger) Newest(id media.TitleID) (*media.Title, bool, error) {
 	if t, ok, err := l.Title(id.Base()); err != nil {
 		return t, ok, err
 	} else if ok && !t.Replaced {
@@ -97,6 +97,16 @@ func (l *Ledger) Current(id media.TitleID) (*media.Title, bool, error) {
 		return nil, false, err
 	}
 	return l.Title(id.At(listed.Revision))
+}
+
+// Live looks up the revision of a title that new viewers get. A title that has never aired has only its staged
+// revision to give, so that callers can say why it does not play.
+func (l *Ledger) Live(id media.TitleID) (*media.Title, bool, error) {
+	newest, found, err := l.Newest(id)
+	if !found || newest.Live == "" {
+		return newest, found, err
+	}
+	return l.Title(newest.Live)
 }
 
 func (l *Ledger) readTitle(id media.TitleID) (*media.Title, bool, error) {

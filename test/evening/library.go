@@ -80,7 +80,7 @@ func (l *Library) Record(key media.Key) (ledger.Record, bool, error) {
 }
 
 // Title implements inbox.Ledger.
-func (l *Library) Title(id media.TitleID) (*media.Title, bool, error) { return l.Current(id) }
+func (l *Library) Title(id media.TitleID) (*media.Title, bool, error) { return l.Newest(id) }
 
 // Set changes settings.
 func (l *Library) Set(settings []ledger.Setting) {
@@ -95,8 +95,8 @@ func (l *Library) Setting(name string) ([]byte, bool) {
 	return value, ok
 }
 
-// Current implements prewarm.Ledger.
-func (l *Library) Current(id media.TitleID) (*media.Title, bool, error) {
+// Newest implements prewarm.Ledger.
+func (l *Library) Newest(id media.TitleID) (*media.Title, bool, error) {
 	return l.rows[l.titles[id].rank], true, nil
 }
 

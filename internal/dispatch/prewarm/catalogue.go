@@ -65,7 +65,7 @@ func (p *Planner) list(c *call) {
 			if t.listing == p.walks {
 				continue
 			}
-			if _, ok, err := p.ledger.Current(t.id); !ok && err == nil { // a walk misses a title that moves meanwhile
+			if _, ok, err := p.ledger.Newest(t.id); !ok && err == nil { // a walk misses a title that moves meanwhile
 				news.Gone = append(news.Gone, t.id.Base())
 			}
 		}
@@ -144,7 +144,7 @@ func (p *Planner) refresh(c *call, t *title) bool {
 	if t.at < 0 {
 		return false
 	}
-	row, ok, err := p.ledger.Current(t.id)
+	row, ok, err := p.ledger.Newest(t.id)
 	c.looks += readCost
 	if err != nil {
 		c.err = err

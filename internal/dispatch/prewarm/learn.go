@@ -42,7 +42,7 @@ type visit struct {
 func (p *Planner) Arrived(now time.Time, id media.TitleID, rungs int) {
 	t := p.titles[id.Base()]
 	if t == nil {
-		row, ok, _ := p.ledger.Current(id) // a viewer who can't be counted costs nothing
+		row, ok, _ := p.ledger.Newest(id) // a viewer who can't be counted costs nothing
 		if !ok || p.givenUp[id.Base()] {
 			return
 		}

@@ -135,7 +135,7 @@ func (l *library) TitlesByPopularity(after *media.Title, limit int) ([]*media.Ti
 	return page, err
 }
 
-func (l *library) Current(id media.TitleID) (*media.Title, bool, error) {
+func (l *library) Newest(id media.TitleID) (*media.Title, bool, error) {
 	l.read++
-	return l.Ledger.Current(id)
+	return l.Ledger.Newest(id)
 }

@@ -54,7 +54,7 @@ func (p *Planner) NextPinned(now time.Time, n int) ([]media.Key, error) {
 
 // advancePin goes on with a pass over a pinned title's newest revision, or begins another.
 func (p *Planner) advancePin(c *call, k *pin) {
-	row, ok, err := p.ledger.Current(k.name)
+	row, ok, err := p.ledger.Newest(k.name)
 	c.looks, c.err = c.looks+readCost, err
 	if err != nil {
 		return

@@ -161,8 +161,8 @@ func (h *changeHandler) outlived(ctx context.Context, id media.TitleID) bool {
 	if id == id.Base() {
 		return h.EverStored != nil && h.EverStored(ctx, id)
 	}
-	current, known, _ := h.Ledger.Current(id)
-	return known && id.Revision() > 0 && id.Revision() < current.ID.Revision()
+	newest, known, _ := h.Ledger.Newest(id)
+	return known && id.Revision() > 0 && id.Revision() < newest.ID.Revision()
 }
 
 // checkNotLent refuses to delete a revision whose tracks a newer one uses, unless the command deletes that first.

@@ -121,7 +121,7 @@ func ifSet(value float64) *float64 {
 
 // revisions lists those of a title that are not deleted, even if only a lost ledger knew them.
 func (h *titleHandler) revisions(id media.TitleID) (numbers []int, err error) {
-	current, _, err := h.Ledger.Current(id)
+	current, _, err := h.Ledger.Newest(id)
 	for revision := 1; current != nil && revision <= current.ID.Revision(); revision++ {
 		if !h.Ledger.Deleted(id.At(revision)) {
 			numbers = append(numbers, revision)

@@ -95,7 +95,7 @@ func TestARevokedTokenCommitsNothing(t *testing.T) {
 		})
 		_, err = f.client.PutTitle(t.Context(), "film", corrected)
 		requireRefusal(t, err, http.StatusUnauthorized, "token")
-		current, _, err := f.leader.Current("film")
+		current, _, err := f.leader.Newest("film")
 		require.NoError(t, err)
 		require.EqualValues(t, "film", current.ID)
 	})

@@ -49,7 +49,7 @@ func (f *follower) command(changes link) *api.Client {
 
 // decisions is what operators have decided about the title "film", and about the cluster.
 func (f *follower) decisions(t *testing.T) []any {
-	title, _, err := f.leader.Current("film")
+	title, _, err := f.leader.Newest("film")
 	require.NoError(t, err)
 	return []any{title, f.leader.Settings("")}
 }
@@ -160,7 +160,7 @@ func TestALateWithdrawalSparesATitleThatWasDeletedAndImportedAgain(t *testing.T)
 		}
 		f.receive(held)
 	})
-	title, live, err := f.leader.Current("film")
+	title, live, err := f.leader.Newest("film")
 	require.NoError(t, err)
 	require.True(t, live)
 	require.False(t, title.Withdrawn)

@@ -77,7 +77,7 @@ func TestAnImportWithKeysIsNeverClear(t *testing.T) {
 	f := newFollower(t)
 	f.leader.Watch(func(ledger.Change) {
 		for _, id := range []media.TitleID{"film", "put"} {
-			title, known, _ := f.leader.Current(id)
+			title, known, _ := f.leader.Newest(id)
 			assert.False(t, known && title.Protection == "", id)
 		}
 	})

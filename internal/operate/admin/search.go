@@ -66,7 +66,7 @@ func (s *searcher) find(query string) (titles []*media.Title, matches int, err e
 	}
 	ids, matches, err := s.match(query)
 	for _, id := range ids {
-		title, ok, err := s.ledger.Current(id)
+		title, ok, err := s.ledger.Newest(id)
 		if err != nil {
 			return nil, 0, err
 		}

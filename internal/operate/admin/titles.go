@@ -33,7 +33,7 @@ type titleHandler struct {
 // lookUp finds a title's current revision, or the one that an id such as film~1 names.
 func (h *titleHandler) lookUp(id media.TitleID) (*media.Title, bool, error) {
 	if id == id.Base() {
-		return h.Ledger.Current(id)
+		return h.Ledger.Newest(id)
 	}
 	return h.Ledger.Title(id.At(id.Revision()))
 }

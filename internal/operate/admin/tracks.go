@@ -171,7 +171,7 @@ func (h *trackHandler) isReplaced(ctx context.Context, revision *media.Title) bo
 	if revision == nil || h.current(ctx) != nil {
 		return false
 	}
-	now, known, _ := h.Ledger.Current(revision.ID) // a failed read counts as no
+	now, known, _ := h.Ledger.Newest(revision.ID) // a failed read counts as no
 	return known && now.ID != revision.ID
 }
 

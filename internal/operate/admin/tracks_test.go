@@ -107,7 +107,7 @@ func TestAReencodeMovesAnAddedTrackToTheNewEncoder(t *testing.T) {
 	f.addSubtitles(t, "/library/de.srt", "de")
 	f.change(func() { f.build = "real/2" })
 	f.importWith(t, api.Catalog{Replace: true, Reencode: true}, oneFilm)
-	film, _, err := f.leader.Current("film")
+	film, _, err := f.leader.Newest("film")
 	require.NoError(t, err)
 	require.Equal(t, "real/2", film.Plan.Build)
 	track := film.Plan.Track(media.Subtitles.Track(0))

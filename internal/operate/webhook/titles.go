@@ -191,7 +191,7 @@ func (t *titles) read(id media.TitleID) (map[subject]fact, error) {
 		return map[subject]fact{{Title: id}: newFact(gone, api.EventData{ID: id}, decided.Media)}, nil
 	}
 	if title.Held != "" { // a standing does not say which revision is live
-		held, exists, err := t.ledger.Current(id)
+		held, exists, err := t.ledger.Newest(id)
 		if !exists {
 			return nil, err // if it has just been deleted, the next refresh reads it again
 		}

@@ -153,7 +153,14 @@ func (w *world) Title(id media.TitleID) (*media.Title, bool, error) {
 	return title, ok, nil
 }
 
-func (w *world) Current(id media.TitleID) (*media.Title, bool, error) {
+func (w *world) Live(id media.TitleID) (*media.Title, bool, error) {
+	if newest, found, _ := w.Newest(id); found && newest.Live != "" {
+		return w.Title(newest.Live)
+	}
+	return w.Newest(id)
+}
+
+func (w *world) Newest(id media.TitleID) (*media.Title, bool, error) {
 	if title, ok := w.titles[id.At(2)]; ok {
 		return title, true, nil
 	}

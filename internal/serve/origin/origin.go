@@ -51,7 +51,8 @@ import (
 // Ledger is this node's copy of the ledger, which may lag.
 type Ledger interface {
 	Title(media.TitleID) (*media.Title, bool, error)
-	Current(media.TitleID) (*media.Title, bool, error)
+	Live(media.TitleID) (*media.Title, bool, error)
+	Newest(media.TitleID) (*media.Title, bool, error)
 	Record(media.Key) (ledger.Record, bool, error)
 	TicketKey() []byte
 }

@@ -138,9 +138,8 @@ func (x *exchange) titleOf(file hls.File, preview bool) (*media.Title, bool, err
 	if !file.IsEntrance() || id != id.Base() {
 		return x.cfg.Ledger.Title(id)
 	}
-	newest, found, err := x.cfg.Ledger.Current(id)
-	if !found || preview || newest.Live == "" {
-		return newest, found, err
+	if preview {
+		return x.cfg.Ledger.Newest(id)
 	}
-	return x.cfg.Ledger.Title(newest.Live)
+	return x.cfg.Ledger.Live(id)
 }

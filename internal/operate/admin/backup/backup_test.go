@@ -219,7 +219,7 @@ func (c cluster) with(t *testing.T, note merge.Source) cluster {
 }
 
 func (c cluster) current(t *testing.T, id media.TitleID) *media.Title {
-	title, _, err := c.Current(id)
+	title, _, err := c.Newest(id)
 	require.NoError(t, err)
 	return title
 }
