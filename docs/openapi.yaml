@@ -991,6 +991,7 @@ components:
         failing_webhooks: {type: array, items: {type: string}, description: Names those that have an event which could not be delivered yet.}
         removed_with_secret: {type: array, items: {type: string}, description: Lists the removed nodes whose cluster file still has the secret.}
         blank: {type: boolean, description: Says that this node's ledger is empty.}
+        empty: {type: array, items: {type: string}, description: 'Lists the nodes that answer and have no log, and so no vote. It comes with `attention`, if there is no coordinator.'}
         version: {type: integer, description: That of the formats that the cluster writes. It rises once every node reads a higher one. `newest_version` is the highest that the answering node reads.}
         newest_version: {type: integer}
         warming: {type: array, items: {type: string}, description: Lists the titles that are pinned at the head of prewarm and not yet whole.}

@@ -152,7 +152,7 @@ func describeAudience(a api.Audience) string {
 		return fmt.Sprint("about ", viewers/unit*unit)
 	}
 	if a.WholeLadder >= api.MostViewers {
-		return "as many viewers as its network can, since nearly all that they would watch is saved"
+		return "as many viewers as its network can, since its slots could make all that is unsaved as they come"
 	}
 	return fmt.Sprintf("%s viewers with the whole ladder, or %s with none refused, if they come over 20 minutes", about(a.WholeLadder), about(a.NoneRefused))
 }

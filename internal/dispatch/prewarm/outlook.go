@@ -21,9 +21,8 @@ const (
 	sampledPerReview = 8
 	sampleEvery      = 30 * time.Second
 
-	// The audience is taken to grow evenly for rise, and the work is looked at riseSteps times on the way.
-	rise      = 20 * time.Minute
-	riseSteps = 20
+	// The audience is taken to grow evenly for rise.
+	rise = 20 * time.Minute
 	// overfetch is what viewers fetch, over what they watch.
 	overfetch = 1.2
 	// usable is the share of the slots that is left after lead-in, unfetched lookahead and idle moments.
@@ -73,10 +72,10 @@ func (w *Workload) Viewers(slots float64) int {
 // peakSlots is the most that a growing audience keeps busy. With a small catalogue, that is before it has all come.
 func (w *Workload) peakSlots(viewers float64) (peak float64) {
 	arrivalsASecond := overfetch * viewers / (max(1, w.requests) * media.SegmentLength.Seconds())
-	for step := range riseSteps {
-		grown := math.Exp2(-float64(step) / 2)
-		arrived := arrivalsASecond * grown * grown * rise.Seconds() / 2
-		each := 0.0
+	all := arrivalsASecond * rise.Seconds() / 2
+	// No segment's work peaks before half a viewer has come.
+	for arrived := all; arrived > min(all/2, 0.25); arrived /= 2 {
+		grown, each := math.Sqrt(arrived/all), 0.0
 		for i, seconds := range w.seconds {
 			if seconds > 0 {
 				chance := math.Exp2(-float64(i) / stepsPerHalving)

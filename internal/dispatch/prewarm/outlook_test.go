@@ -32,3 +32,9 @@ func TestAClusterCarriesMoreViewersAsItSaves(t *testing.T) {
 	l.warm(40_000, false)
 	assert.Equal(t, prewarm.AnyNumber, carried())
 }
+
+func TestASmallCatalogueThatIsUnsavedCarriesFewViewers(t *testing.T) {
+	l := newLibrary(t, 6, 3)
+	l.wait(time.Minute)
+	assert.Less(t, l.Outlook().WholeLadder.Viewers(4), 10_000)
+}

@@ -121,6 +121,7 @@ func New(cfg Config) *Handler {
 	}
 	h.importing.serveImportsToPeers()
 	h.merger.serveDiskToPeers()
+	h.monitor.serveEmptinessToPeers()
 	h.routeTitles()
 	h.routeCredentials()
 	h.routeCluster()

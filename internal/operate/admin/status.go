@@ -76,6 +76,10 @@ func (h *statusHandler) cluster(r *http.Request) (api.Cluster, error) {
 		asking.Go(func() { setbacks = h.Setbacks(ctx) })
 		asking.Go(func() { doubles, doublesErr = h.files.Doubles(ctx) })
 	}
+	var empty []string
+	if leader, _ := h.Consensus.Leader(); health && leader == member.None {
+		asking.Go(func() { empty = h.emptyNodes(ctx) })
+	}
 	overview, err := h.Coordinator.Overview(ctx)
 	asking.Wait()
 	if doublesErr != nil {
@@ -96,6 +100,7 @@ func (h *statusHandler) cluster(r *http.Request) (api.Cluster, error) {
 		SavedSegments: h.Ledger.Records(),
 		PrewarmPaused: paused,
 		Restoring:     restoring,
+		Empty:         empty,
 		Warming:       []string{},
 		Profile:       api.Profile(h.Cluster.Profile),
 		Queued:        byClass(overview.Queued),

@@ -60,6 +60,8 @@ type Cluster struct {
 	RemovedWithSecret []string `json:"removed_with_secret,omitempty"`
 	// Blank says that this node's ledger is empty.
 	Blank bool `json:"blank,omitempty"`
+	// Empty lists the nodes that answer and have no log, and so no vote. It comes with Attention, if there is no coordinator.
+	Empty []string `json:"empty,omitempty"`
 	// Version is that of the formats that the cluster writes. It rises once every node reads a
 	// higher one. NewestVersion is the highest that the answering node reads.
 	Version       int `json:"version"`

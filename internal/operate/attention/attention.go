@@ -4,6 +4,7 @@ package attention
 import (
 	"fmt"
 	"math"
+	"slices"
 	"strings"
 	"time"
 	"unicode"
@@ -36,7 +37,7 @@ func List(c api.Cluster, all bool) []string {
 	lost := c.Partial != "" && len(c.Unreached) > 0 && 2*len(c.Unreached) >= len(c.Nodes)
 	note(lost, "The majority is lost: %s can't reach %s.", c.Node, Names(c.Unreached, all))
 	note(c.Coordinator == "", "No coordinator: %s.", serviceWithoutCoordinator(c))
-	note(c.Coordinator == "" && c.Blank && !lost, `%s has no ledger. A new cluster waits for "wick found", and one that lost a majority of its folders for "wick recover".`, c.Node)
+	note(c.Coordinator == "" && !lost && wantOfFolders(c, all) != "", "%s", wantOfFolders(c, all))
 	note(c.Coordinator != "" && c.Partial != "", "The coordinator did not answer: %s", c.Partial)
 	note(c.Partial != "" && !lost && len(c.Unreached) > 0, "%s can't reach %s.", c.Node, Names(c.Unreached, all))
 	note(c.Unready != "", "%s is not ready: %s", c.Node, c.Unready)
@@ -68,6 +69,9 @@ func List(c api.Cluster, all bool) []string {
 	newest := newestVersion(c)
 	older := ids(c.Nodes, func(n api.Node) bool { return n.Reads < newest })
 	note(len(older) > 0 && c.Coordinator != "" && c.Unready == "", "An upgrade is unfinished. The cluster stays at version %d until these nodes run the new program: %s.", c.Version, Names(older, all))
+	for _, host := range decidingHosts(c) {
+		note(true, "Host %s has %d of the %d votes, so its loss would end the majority. Add nodes on other machines, or remove some of its own.", host[0].Host, len(host), len(c.Nodes))
+	}
 	note(c.PrewarmPaused, "Prewarm is paused.")
 	for i, t := range c.Broken {
 		note(all || i < maxNames, "Title %s is broken, as %s found: %s", t.ID, t.Node, t.Reason)
@@ -91,6 +95,30 @@ func serviceWithoutCoordinator(c api.Cluster) string {
 		return c.Node + " refuses every viewer"
 	}
 	return fmt.Sprintf("%s refuses unsaved segments, and serves saved ones until its read lease runs out in %v", c.Node, time.Duration(math.Ceil(c.ReadLeaseLeft))*time.Second)
+}
+
+// wantOfFolders says how to go on if empty folders keep the nodes that answer from electing a coordinator.
+func wantOfFolders(c api.Cluster, all bool) string {
+	mostHaveFolders := 2*len(c.Empty) < len(c.Nodes)
+	fewAreEmpty := len(c.Empty) > 0 && mostHaveFolders
+	switch {
+	case c.Blank && !fewAreEmpty:
+		return c.Node + ` has no ledger. A new cluster waits for "wick found", and one that lost a majority of its folders for "wick recover".`
+	case len(c.Empty) == 0:
+		return ""
+	case !mostHaveFolders:
+		return fmt.Sprintf(`These nodes have empty folders, so the cluster waits for "wick recover": %s.`, Names(c.Empty, all))
+	case len(c.Unreached) > 0:
+		return fmt.Sprintf(`These nodes have empty folders, and no vote until they catch up: %s. Start %s, which may have later changes, or run "wick recover".`,
+			Names(c.Empty, all), Names(c.Unreached, all))
+	}
+	return ""
+}
+
+// decidingHosts gives the nodes of each host that has at least half of them. A cluster on one host has none to give.
+func decidingHosts(c api.Cluster) [][]api.Node {
+	hosts := GroupBy(c.Nodes, func(n api.Node) string { return n.Host })
+	return slices.DeleteFunc(hosts, func(nodes []api.Node) bool { return 2*len(nodes) < len(c.Nodes) || len(nodes) == len(c.Nodes) })
 }
 
 func ids(nodes []api.Node, wanted func(api.Node) bool) (ids []string) {

@@ -1,6 +1,7 @@
 package attention
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -27,4 +28,19 @@ func TestPresentTroubleComesBeforeThatOfTheLastMinute(t *testing.T) {
 		"Prewarm is paused.",
 		"2 viewer requests in the last minute went wrong. The cause at that time: there is no majority.",
 	}, List(c, false))
+}
+
+func TestAHostWhoseLossWouldEndTheMajorityIsNamed(t *testing.T) {
+	for hosts, want := range map[string][]string{"aaa": nil, "abc": nil, "aabbc": nil, "abcddd": {"d"}, "aab": {"a"}, "ab": {"a", "b"}} {
+		c := api.Cluster{Coordinator: "n1", Nodes: make([]api.Node, len(hosts))}
+		for i, host := range hosts {
+			c.Nodes[i].Host, c.Nodes[i].Up = string(host), true
+		}
+		var named []string
+		for _, line := range List(c, false) {
+			require.Contains(t, line, "its loss would end the majority")
+			named = append(named, strings.Fields(line)[1])
+		}
+		require.Equal(t, want, named, hosts)
+	}
 }
