@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"strings"
 	"sync"
@@ -78,7 +79,7 @@ func (l *Ledger) Title(id media.TitleID) (*media.Title, bool, error) {
 	if t != nil {
 		return t, true, nil
 	}
-	t, ok, err := l.readTitle(id)
+	t, ok, err := l.untorn(id, l.readTitle)
 	if ok {
 		l.titles.add(id, t, changes)
 	}
@@ -92,6 +93,10 @@ func (l *Ledger) Newest(id media.TitleID) (*media.Title, bool, error) {
 	} else if ok && !t.Replaced {
 		return t, true, nil
 	}
+	return l.untorn(id, l.readNewest)
+}
+
+func (l *Ledger) readNewest(id media.TitleID) (*media.Title, bool, error) {
 	listed, err := listingOf(l.db, id)
 	if err != nil {
 		return nil, false, err
@@ -106,7 +111,32 @@ func (l *Ledger) Live(id media.TitleID) (*media.Title, bool, error) {
 	if !found || newest.Live == "" {
 		return newest, found, err
 	}
-	return l.Title(newest.Live)
+	return l.untorn(id, l.readLive)
+}
+
+func (l *Ledger) readLive(id media.TitleID) (*media.Title, bool, error) {
+	newest, found, err := l.readNewest(id)
+	if !found {
+		return nil, false, err
+	}
+	return l.Title(cmp.Or(newest.Live, newest.ID))
+}
+
+// untorn repeats a read of a title until no decision about it came in between. The read takes several keys, and
+// half of a promotion would show no live revision. A lock would have viewers wait for other titles' changes.
+func (l *Ledger) untorn(id media.TitleID, read func(media.TitleID) (*media.Title, bool, error)) (*media.Title, bool, error) {
+	key := idKey(spaceListing, id.Base())
+	for {
+		before, _, beforeErr := l.db.get(key)
+		title, found, readErr := read(id)
+		after, _, afterErr := l.db.get(key)
+		if err := cmp.Or(beforeErr, readErr, afterErr); err != nil {
+			return nil, false, err
+		}
+		if bytes.Equal(before, after) {
+			return title, found, nil
+		}
+	}
 }
 
 func (l *Ledger) readTitle(id media.TitleID) (*media.Title, bool, error) {

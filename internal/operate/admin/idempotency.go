@@ -114,6 +114,8 @@ func (h *Handler) serveOnce(w http.ResponseWriter, r *http.Request) {
 	}
 	// Two attempts may have run side by side. Both then give the answer that was kept first.
 	first, found = h.findAnswer(k)
+	// A different request may have used the key meanwhile. It is too late to refuse this one, which has been carried out.
+	found = found && bytes.Equal(first.Request, k.sum(r))
 	if k.onAnswer != nil {
 		k.onAnswer(!found || first.Body == held.body.String())
 	}

@@ -199,3 +199,21 @@ func TestARepeatedImportThatCommitsItsRowsInOtherGroupsUndoesNothing(t *testing.
 	})
 	require.Equal(t, "Later", f.mustTitle(t, "film").Name)
 }
+
+func TestARequestThatOverlapsAnotherWithItsKeyIsRefusedOnlyIfItChangedNothing(t *testing.T) {
+	f := newFollower(t)
+	f.mustImport(t, "id,duration\na,10\nb,10\nc,10\n")
+	statuses := map[string]int{}
+	rename := func(id string) {
+		statuses[id] = f.sendWith(t, "PATCH /titles/"+id, `{"name": "New"}`, api.IdempotencyHeader, "one").Code
+	}
+	slow, overlap := &beforeItAnswers{Committer: f}, func() { rename("b") }
+	slow.do.Store(&overlap)
+	f.handler.Commit = slow
+	rename("a")
+	rename("c")
+	require.Equal(t, http.StatusUnprocessableEntity, statuses["c"])
+	for id, status := range statuses {
+		require.Equal(t, status == http.StatusOK, f.mustTitle(t, id).Name == "New", "%s got %d", id, status)
+	}
+}
