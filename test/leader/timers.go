@@ -117,4 +117,6 @@ func (noCopies) CollectPart(context.Context, member.ID, media.Key, int) ([]byte,
 
 func (noCopies) SendAhead(member.ID, media.Key, int, []byte) {}
 
+func (noCopies) OnAwaitHost(func(media.Key)) {}
+
 func (noCopies) Tight() bool { return false }

@@ -128,6 +128,8 @@ func (g *Gate) Describe(now time.Time, r *wire.Report) {
 			}
 		case waiting:
 			r.Waiting = append(r.Waiting, l.grant.Key)
+		case awaitingHost:
+			r.AwaitingHost = append(r.AwaitingHost, l.grant.Key)
 		case moving:
 		}
 	}

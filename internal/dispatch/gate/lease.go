@@ -43,10 +43,11 @@ type lease struct {
 	lapses   time.Time
 	dropped  bool
 
-	takeOver time.Time // when to stop waiting for the shared part
-	saving   TaskID
-	result   *wire.Result
-	claimed  time.Time
+	takeOver   time.Time // when to stop waiting for the shared part
+	saving     TaskID
+	awaitsHost bool // see Gate.AwaitsHost
+	result     *wire.Result
+	claimed    time.Time
 
 	granted, began, encoded time.Time
 	slotTime                time.Duration

@@ -24,6 +24,7 @@ const (
 	moving state = iota
 	waiting
 	stuck
+	awaitingHost
 )
 
 // Progressed takes the state of a task. Call Tick once all have been given.
@@ -42,6 +43,16 @@ func (g *Gate) Progressed(now time.Time, task TaskID, progress encode.Progress) 
 		p.lastWork, p.stirred = progress.Work, now
 	}
 	p.waiting, p.polled = progress.Waiting, now
+}
+
+// AwaitsHost takes the news that a segment's save only waits for a slow second host. That is not to be stuck: the save
+// ends by itself, and another worker's would end no sooner.
+func (g *Gate) AwaitsHost(now time.Time, key media.Key) {
+	l := g.find(key)
+	if l != nil && l.saving != 0 {
+		l.awaitsHost, g.effects.Report = true, true
+		g.assess(now)
+	}
 }
 
 // Starting reports whether a start has slots, or is being saved.
@@ -81,6 +92,8 @@ func (g *Gate) assess(now time.Time) {
 		switch {
 		case crawling:
 			l.state, blocked = stuck, true
+		case l.saving != 0 && l.awaitsHost:
+			l.state = awaitingHost
 		case l.saving != 0 && now.Sub(l.encoded) >= l.savePatience():
 			l.state = stuck
 		case l.running():

@@ -43,3 +43,19 @@ func TestAStartsSaveIsStuckAsSoonAsAPartWouldBe(t *testing.T) {
 		}
 	}
 }
+
+func TestASaveThatWaitsForAHostIsNotStuck(t *testing.T) {
+	g := newGate(2)
+	for _, p := range obey(t, g, 1, grant(0, 1, urgent(1))).Paces {
+		g.Encoded(start, p.Task, []byte("part"))
+	}
+	g.Effects()
+	g.AwaitsHost(start, key(0))
+	require.True(t, g.Effects().Report)
+
+	var r wire.Report
+	g.Tick(start.Add(2 * time.Second))
+	g.Describe(start.Add(2*time.Second), &r)
+	require.Empty(t, r.Stuck)
+	require.Equal(t, []media.Key{key(0)}, r.AwaitingHost)
+}

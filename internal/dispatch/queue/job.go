@@ -64,12 +64,18 @@ func (j *job) leaseOn(w *worker) *lease {
 	return nil
 }
 
-// recount brings the totals in line with a job. A start counts until it is saved, unless it waits for its source.
+func (j *job) isEncoded() bool {
+	return j.claimed || slices.ContainsFunc(j.leases, func(l *lease) bool { return l.encoded })
+}
+
+// recount brings the totals in line with a job. A start counts until it is saved, unless it waits for its source
+// or for a host.
 func (q *Queue) recount(j *job) {
 	var c counted
 	lastLeaseWaits := len(j.leases) > 0 && !j.leases[len(j.leases)-1].waiting.IsZero()
 	waitsForSource := j.heap == &q.parked || lastLeaseWaits
-	if j.want.priority == media.Start && !j.want.due.IsZero() && !j.slight() && !waitsForSource {
+	waitsForHost := slices.ContainsFunc(j.leases, func(l *lease) bool { return l.awaitsHost })
+	if j.want.priority == media.Start && !j.want.due.IsZero() && !j.slight() && !waitsForSource && !waitsForHost {
 		c.starting, c.claim = q.price(j), j.want.urgency
 	}
 	waitsForSlots := j.heap != nil && j.heap != &q.parked && j.heap != &q.following

@@ -28,6 +28,7 @@ type lease struct {
 	heldUp                 time.Time // when it began, or last stood still
 	tried                  time.Time // to hedge it
 	timed                  bool      // it awaits an acknowledgement that its worker sends at once
+	awaitsHost             bool      // its save only waits for a slow second host
 	acked, hedged, encoded bool
 }
 
@@ -138,8 +139,12 @@ func (q *Queue) release(l *lease) {
 	}
 }
 
-// vacate frees the slots of a lease whose encode has ended. It lasts until its claim is recorded.
-func (q *Queue) vacate(l *lease) {
+// vacate frees the slots of a lease whose encode has ended, and notes where its decoder stands. The lease
+// lasts until its claim is recorded.
+func (q *Queue) vacate(now time.Time, l *lease) {
+	if !l.takenOver && !l.encoded {
+		q.extendRun(now, l.job, l.lastPartMaker())
+	}
 	l.encoded = true
 	q.count(l)
 	if l.shared && l.job.helper != nil {

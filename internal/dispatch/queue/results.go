@@ -85,10 +85,7 @@ func (q *Queue) result(now time.Time, r *inbox.Result) {
 		if j.capability() == w.struckAt {
 			w.strikes, w.benchings = nil, 0
 		}
-		if !l.takenOver {
-			q.extendRun(now, j, l.lastPartMaker())
-		}
-		q.vacate(l)
+		q.vacate(now, l)
 		q.learn(now, j, w, r.Cost)
 		q.claim(now, l, r.Result)
 		q.passDecoder(j)

@@ -87,6 +87,7 @@ type rig struct {
 	tight      bool
 	hung       member.Set    // all their leases are stuck
 	stalled    media.TitleID // its leases wait for their source
+	slowHost   bool          // every save waits for it
 	verdicts   []wire.Verdict
 	crawling   bool // but still get some CPU time
 	holdUps    []wire.HoldUp
@@ -149,6 +150,9 @@ func (r *rig) report() {
 		report.TakesExtensions = !r.oldRelease
 		for _, held := range r.held[id] {
 			report.Held = append(report.Held, held)
+			if r.slowHost {
+				report.AwaitingHost = append(report.AwaitingHost, held.Key)
+			}
 			if r.hung.Has(id) {
 				report.Stuck = append(report.Stuck, held.Key)
 				if !r.crawling {

@@ -139,7 +139,7 @@ func (j *job) sharingDecode(index uint32) []media.Key {
 func (q *Queue) unfinishedBefore(j *job) *job {
 	for _, key := range j.sharingDecode(j.key.Index - 1) {
 		before := q.jobs[key]
-		if before != nil && !before.claimed {
+		if before != nil && !before.isEncoded() {
 			return before
 		}
 	}

@@ -147,3 +147,18 @@ func TestStartsOfAudioAreSpreadOverTheWorkers(t *testing.T) {
 		require.Len(t, held, 1)
 	}
 }
+
+func TestASaveThatWaitsForAHostHoldsNeitherSlotsNorItsDecoder(t *testing.T) {
+	for _, title := range []string{"t", "film-long-gops"} {
+		r := newRig(t, 1, 2)
+		for index := range uint32(8) {
+			r.ask(1, wire.Ask{Key: key(title, 1+index), Need: wire.Segment, Start: wire.Continues, Due: 8 * time.Second})
+		}
+		r.pass(200 * time.Millisecond)
+		require.Less(t, len(r.held[1]), 8, title)
+
+		r.slowHost = true
+		r.pass(400 * time.Millisecond)
+		require.Len(t, r.held[1], 8, title)
+	}
+}

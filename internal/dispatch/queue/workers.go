@@ -29,7 +29,7 @@ type worker struct {
 	falteredAt time.Time     // when it last gave cause to think that it half works
 	outbox     int           // position of its pending orders in the effects, counting from 1
 
-	troubled []media.Key // the leases that its last report had as stuck, or waiting for their source
+	troubled []media.Key // the leases that its last report had as stuck, or waiting for their source or a host
 	scanned  time.Time   // when its leases were last looked over
 
 	booked time.Duration // the price of a segment of each of its runs
@@ -119,7 +119,7 @@ func (q *Queue) report(now time.Time, r *inbox.Report) {
 		}
 	}
 	w.report, w.heard = *r.Report, r.At
-	w.report.Held, w.report.Stuck, w.report.Hung, w.report.Waiting = nil, nil, nil, nil
+	w.report.Held, w.report.Stuck, w.report.Hung, w.report.Waiting, w.report.AwaitingHost = nil, nil, nil, nil, nil
 	if r.Sparse { // so that its silence counts from later
 		w.heard = w.heard.Add(wire.ReportEvery)
 	}
@@ -148,7 +148,7 @@ func (q *Queue) report(now time.Time, r *inbox.Report) {
 	}
 	w.lag -= w.lag / 256 // so that one who was slow is tried again
 	wasTroubled := len(w.troubled) > 0
-	w.troubled = slices.Concat(r.Stuck, r.Waiting)
+	w.troubled = slices.Concat(r.Stuck, r.Waiting, r.AwaitingHost)
 	mayBeHeldUp := wasTroubled || len(w.troubled) > 0 || w.load[media.Start]+w.load[media.Playback] >= r.Slots
 	for _, l := range w.leases {
 		if mayBeHeldUp {
@@ -176,6 +176,11 @@ func (q *Queue) progress(now time.Time, l *lease, r *wire.Report) {
 	since(&l.hung, r.Hung)
 	if since(&l.waiting, r.Waiting) {
 		q.count(l)
+	}
+	if !l.encoded && l.lead == member.None && slices.Contains(r.AwaitingHost, l.job.key) {
+		l.awaitsHost = true
+		q.vacate(now, l)
+		q.passDecoder(l.job)
 	}
 	q.noteHoldUp(now, l)
 }

@@ -83,6 +83,8 @@ type Report struct {
 	Waiting []media.Key `cbor:"11,keyasint,omitempty"`
 	// Hung lists those of the stuck that get no CPU time at all. The others may only share a busy machine.
 	Hung []media.Key `cbor:"20,keyasint,omitempty"`
+	// AwaitingHost lists the leases that are encoded, and whose saves only wait for a slow second host.
+	AwaitingHost []media.Key `cbor:"45,keyasint,omitempty"`
 }
 
 // Presence says how far a worker is with stopping.

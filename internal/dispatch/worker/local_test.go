@@ -36,6 +36,7 @@ type fullCluster struct {
 }
 
 func (*fullCluster) Leader() (member.ID, member.Epoch) { return member.None, firstEpoch }
+func (*fullCluster) OnAwaitHost(func(media.Key))       {}
 func (*fullCluster) Tight() bool                       { return true }
 func (*fullCluster) Cost(encode.Part) encode.Cost      { return encode.Cost{Price: partTakes} }
 

@@ -37,6 +37,7 @@ type Copies interface {
 	SendAhead(to member.ID, key media.Key, part int, output []byte)
 	LeavePart(ctx context.Context, at member.ID, key media.Key, part int, output []byte) error
 	CollectPart(ctx context.Context, from member.ID, key media.Key, part int) ([]byte, error)
+	OnAwaitHost(func(media.Key))
 	Tight() bool
 }
 
@@ -90,6 +91,9 @@ func New(c Config) *Worker {
 	w.gate = gate.New(gate.Config{Slots: c.Slots, Memory: c.Memory, Cost: c.Encoder.Cost, Uncallable: c.Net.Self().Role() == member.RoleWorker})
 	w.ctx, w.stop = context.WithCancel(context.Background())
 	w.register()
+	c.Copies.OnAwaitHost(func(key media.Key) {
+		w.event(func(now time.Time) { w.gate.AwaitsHost(now, key) })
+	})
 	c.Net.Handle(peer.Orders, w.obey)
 	peer.HandleCall(c.Net, partPath, w.receivePart)
 	c.Net.OpenToWorkers("POST " + partPath)

@@ -3,6 +3,7 @@ package copies_test
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"syscall"
 	"testing"
 	"testing/synctest"
@@ -95,28 +96,32 @@ func TestAViewersCopiesShareNoHostWhileAnotherIsLiveButTakesNone(t *testing.T) {
 	})
 }
 
-func TestViewersWaitOnlyOnceForAHostThatKeepsStalling(t *testing.T) {
+func TestAHostThatKeepsStallingGetsItsWholeTimeForEveryCopy(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := copiestest.InMemory(t, "a", "a", "b")
-		saveDuringStall := func(index int, stall time.Duration) (holders []member.ID, took time.Duration) {
-			time.AfterFunc(stall, c.Node(3).Disk.Stall())
-			defer time.Sleep(stall)
-			began := time.Now()
-			holders = save(t, c, index, media.Playback, member.None)
-			return holders, time.Since(began)
-		}
+		var told time.Time
+		c.Node(1).OnAwaitHost(func(media.Key) { told = time.Now() })
 		c.Degrade(3)
-		holders, _ := saveDuringStall(0, time.Second)
-		require.Contains(t, holders, member.ID(3), "a host that is only slow is waited for")
+		for index, stall := range []time.Duration{3 * time.Second, 1900 * time.Millisecond, 3 * time.Second, time.Second} {
+			time.AfterFunc(stall, c.Node(3).Disk.Stall())
+			began := time.Now()
+			holders := save(t, c, index, media.Playback, member.None)
+			require.Equal(t, stall < 2*time.Second, slices.Contains(holders, 3), "a stall of %v", stall)
+			require.Less(t, time.Since(began), 2200*time.Millisecond)
+			require.WithinRange(t, told, began, began.Add(300*time.Millisecond), "the worker is told before it would call the save stuck")
+			time.Sleep(stall)
+		}
+	})
+}
 
-		saveDuringStall(1, 3*time.Second)
-		require.Contains(t, save(t, c, 2, media.Playback, member.None), member.ID(3), "between two stalls")
-		_, took := saveDuringStall(3, 3*time.Second)
-		require.Less(t, took, 300*time.Millisecond)
-
-		c.Assess()
-		holders, _ = saveDuringStall(4, time.Second)
-		require.Contains(t, holders, member.ID(3), "once it is well again")
+func TestASaveThatReachesNobodyDoesNotPassForOneThatWaitsForAHost(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := copiestest.InMemory(t, "a", "a", "b")
+		c.Node(1).OnAwaitHost(func(media.Key) { t.Error("another worker might do better") })
+		time.AfterFunc(1500*time.Millisecond, c.Node(2).Disk.Stall())
+		time.AfterFunc(time.Second, c.Node(3).Disk.Stall())
+		save(t, c, 0, media.Playback, member.None)
+		time.Sleep(time.Second)
 	})
 }
 

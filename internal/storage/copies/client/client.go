@@ -52,13 +52,18 @@ type Client struct {
 	puts      *transfer.Hedger
 	ring      atomic.Pointer[ring]
 	sentAhead sync.Map // media.Key to member.ID
-	givenUp   sync.Map // the member.IDs for which a save waited in vain, until they are well again
+
+	awaitsHost func(media.Key)
 }
 
 // New returns a Client. What it sends in the background ends with ctx.
 func New(ctx context.Context, cfg Config) *Client {
-	return &Client{cfg: cfg, ctx: ctx, traffic: cfg.Traffic, shunned: cfg.Shunned, puts: transfer.NewHedger(0)}
+	return &Client{cfg: cfg, ctx: ctx, traffic: cfg.Traffic, shunned: cfg.Shunned, puts: transfer.NewHedger(0), awaitsHost: func(media.Key) {}}
 }
+
+// OnAwaitHost has f called when a save has two copies on one host, and only waits for a slow second host. Call it
+// before any Save.
+func (s *Client) OnAwaitHost(f func(media.Key)) { s.awaitsHost = f }
 
 // Tight reports whether this node makes background segments faster than it can store them.
 func (s *Client) Tight() bool { return s.traffic.Behind() }

@@ -24,6 +24,8 @@ const (
 	// The view of who is up lags, most of all just after a start or an election. So before two
 	// copies share a host, one node that is said to be down elsewhere gets this long to answer.
 	unfitPatience = 100 * time.Millisecond
+	// spareAfter is how long a viewer's save waits for the last other host before it stores a spare copy on the first.
+	spareAfter = 200 * time.Millisecond
 
 	maxAttempts = 8 // at once
 	putTimeout  = 20 * time.Second
@@ -32,6 +34,9 @@ const (
 // placement is one search for two nodes that will hold a segment. It starts with two attempts. It replaces an
 // attempt that fails, and adds a hedge beside one that is slow. It ends as soon as two nodes on different hosts
 // have given receipts, or two on one host when no other host is worth waiting for.
+//
+// If only one other host is left and it is slow, any worker's save would wait as long. So the placement stores a spare
+// copy on the first host, which shows that this node's own links work, and tells its worker that only the wait is left.
 type placement struct {
 	*Client
 	name     disk.Copy
@@ -48,7 +53,8 @@ type placement struct {
 	held       []attempt
 	results    chan attempt
 	failure    error // the first
-	deleted    bool  // a node has said that the title was deleted
+	toldOfWait bool
+	deleted    bool // a node has said that the title was deleted
 }
 
 type attempt struct {
@@ -72,6 +78,9 @@ func (p *placement) run(ctx context.Context) ([]saved.Receipt, error) {
 	least := transfer.Patience(p.priority) + transfer.AtRate(len(p.body), hedgeBytesPerSecond)
 	hedge := time.NewTimer(least)
 	defer hedge.Stop()
+	spare := time.NewTimer(spareAfter)
+	defer spare.Stop()
+	spareIsDue := false
 	for width, widened := Wanted, time.Now(); ; {
 		if pair, ok := p.settled(); ok {
 			return p.finish(pair), nil
@@ -81,12 +90,17 @@ func (p *placement) run(ctx context.Context) ([]saved.Receipt, error) {
 				break
 			}
 		}
+		if spareIsDue && !p.priority.Background() {
+			p.prepareToWait(ctx)
+		}
 		if len(p.pending) == 0 {
 			return nil, fmt.Errorf("save %s: %w", p.name.Key, errors.Join(ErrNoRoom, p.failure))
 		}
 		select {
 		case result := <-p.results:
 			p.record(ctx, result)
+		case <-spare.C:
+			spareIsDue = true
 		case <-hedge.C:
 			var wait time.Duration
 			if width < maxAttempts && p.underWay() >= width {
@@ -129,21 +143,28 @@ func (p *placement) awaitsOtherThan(host string) bool {
 			return false
 		case p.fitness(a.node.ID) == unfit:
 			return waited < unfitPatience
-		case p.priority.Background():
-			return true
-		case p.keepsStalling(a.node.ID):
-			return waited < unfitPatience
 		default:
-			return waited < giveUpOnHost
+			return p.priority.Background() || waited < giveUpOnHost
 		}
 	})
 }
 
-// keepsStalling reports whether a node that the cluster finds slow has already had a save's whole patience in vain.
-// If every save waited as long for it, all viewers would stall. Repair moves a copy to its host later.
-func (p *placement) keepsStalling(id member.ID) bool {
-	_, givenUp := p.givenUp.Load(id)
-	return givenUp && p.cfg.Room().Degraded.Has(id)
+// prepareToWait stores the spare copy and then tells the worker, if the save waits for the last other host.
+func (p *placement) prepareToWait(ctx context.Context) {
+	if len(p.held) == 0 || len(p.pending) == 0 || p.toldOfWait {
+		return
+	}
+	host, awaited := p.held[0].node.Host, p.pending[0].node.Host
+	awaitsSeveral := slices.ContainsFunc(p.pending, func(a attempt) bool { return a.node.Host != awaited })
+	next, apart, found := p.pick(host)
+	switch {
+	case apart, awaitsSeveral, awaited == host:
+	case len(p.held) >= Wanted:
+		p.toldOfWait = true
+		p.awaitsHost(p.name.Key)
+	case found && p.fitness(next.ID) != unfit:
+		p.try(ctx, next)
+	}
 }
 
 // The cost of a node is its fitness, or one of these if that is unfit, plus sameHost.
@@ -206,6 +227,11 @@ func (p *placement) launch(ctx context.Context) bool {
 	if !apart && p.awaitsOtherThan(host) {
 		return false
 	}
+	p.try(ctx, node)
+	return true
+}
+
+func (p *placement) try(ctx context.Context, node member.Member) {
 	a := attempt{node: node, began: time.Now()}
 	p.tried.Add(node.ID)
 	p.triedUnfit = p.triedUnfit || p.fitness(node.ID) == unfit
@@ -214,7 +240,6 @@ func (p *placement) launch(ctx context.Context) bool {
 		a.receipt, a.err = p.put(ctx, node.ID, p.name, p.body, p.priority)
 		p.results <- a
 	}()
-	return true
 }
 
 func (p *placement) record(ctx context.Context, result attempt) {
@@ -222,9 +247,6 @@ func (p *placement) record(ctx context.Context, result attempt) {
 	switch {
 	case result.err == nil:
 		p.held = append(p.held, result)
-		if !p.keepsStalling(result.node.ID) {
-			p.givenUp.Delete(result.node.ID)
-		}
 		if !p.priority.Background() && result.node.ID != p.cfg.Self {
 			p.puts.Observe(time.Since(result.began))
 		}
@@ -242,9 +264,6 @@ func (p *placement) finish(pair [Wanted]attempt) (receipts []saved.Receipt) {
 	for _, a := range p.pending {
 		if a.began.Before(pair[0].began) || a.began.Before(pair[1].began) {
 			p.shunned.Add(a.node.ID)
-		}
-		if time.Since(a.began) >= giveUpOnHost {
-			p.givenUp.Store(a.node.ID, struct{}{})
 		}
 	}
 	for _, a := range pair {
