@@ -21,13 +21,21 @@ But a segment can be made again, and its name is a hash of all that makes its by
 A local encode ranks behind all leased work for viewers, so it takes only idle slots. On full disks or without a commit, nearly all are.
 
 ## Under the current epoch
-A node behind a partition must not go on serving on its own. It can't tell that from its own bad link, except in one case: if the last view had no node to spare, no election can succeed without this node, short of a dead one's return. So a node serves unsaved bytes while it hears its coordinator, or while it is needed, and never for more than 6.5 s after a majority was last confirmed. Any other refuses after 2.5 s, as before. The read lease and takedowns are checked as for every reply.
+A node behind a partition must not go on serving on its own. It can't tell that from its own bad link, except in one case: if the last view had no node to spare, no election can succeed without this node, short of a dead one's return. So at first a node served unsaved bytes while it heard its coordinator, or while it was needed, and never for more than 6.5 s after a majority was last confirmed. Any other refuses after 2.5 s, as before. The read lease and takedowns are checked as for every reply.
 
 A coordinator that is cut off after [a storm of elections](elections.md#a-storm-of-elections) is still heard for 5 s. Commit 83e0a51f closed that gap, by asking for a majority's confirmation within 1 s. It was reverted when `TestCommitsRecoverAfterEveryTimeout` failed: with every disk frozen, a start was neither served nor refused for 3.1 s, until 6.5 s after the freeze. An origin could not tell a majority that is out of reach from one that can't write.
 
 So the answer to a heartbeat now has two times: when a majority last answered, and when it could last commit. Unsaved bytes need the first to be under 1 s old, or the majority to have been bare before it fell silent. A node of an older release ignores the new time, and under its coordinator the stricter rule holds.
 
-One gap is left, which an independent test showed on real nodes. If the missing nodes return just as a bare majority's coordinator is cut off, they elect another, and the old one serves unsaved bytes for up to 6.5 s. It sees exactly what it would if its one follower had stalled. To close the gap would make every such stall the viewers' too (`TestANodeThatIsCutOffFromABareMajorityServesNothingUnsaved`).
+That left a gap, which an independent test showed on real nodes. If the missing nodes returned just as a bare majority's coordinator was cut off, they elected another, and the old one served unsaved bytes for up to 6.5 s. It heard exactly what it would if its one follower had stalled.
+
+| way to close it | verdict |
+|---|---|
+| Always ask for a majority's answer within 1 s. | Rejected. No viewer would get unsaved bytes while a node of a bare majority is paused. |
+| The nodes of a bare majority refuse to vote for 6.5 s. | Rejected on paper. A majority that is up would have no coordinator for that long, and its viewers would get 503. |
+| The origin dials the missing nodes, and goes on only while their machines refuse the connection. | Built. Such a machine is in reach, and its node is not running. |
+
+If a missing node's machine is silent too, nothing tells a stall from a cut. Viewers then wait for the stalled node, on their buffers, as in the "old" row of the figures below. A firewall that rejects packets also refuses connections. But it does so for the majority's own nodes too, so more refusals than the majority can spare count as none.
 
 ## Who is watching
 Once a segment is served unsaved, the ledger no longer shows that a request for the next one may be a watcher's. On full disks a ticket that is 2 s old now suffices. For viewers without one, the coordinator remembers which segments were played on to. A newcomer is still refused.

@@ -9,6 +9,7 @@ import (
 	"io"
 	"net"
 	"os"
+	"syscall"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -87,6 +88,15 @@ func (n *Network) Accepts(ctx context.Context, id member.ID) bool {
 		raw.Close()
 	}
 	return err == nil || n.link(id).path().via != member.None
+}
+
+// Refuses reports whether the node's machine answers that nothing listens on its port.
+func (n *Network) Refuses(ctx context.Context, id member.ID) bool {
+	raw, err := n.reach(ctx, id, member.None, messageAckTimeout)
+	if err == nil {
+		raw.Close()
+	}
+	return errors.Is(err, syscall.ECONNREFUSED)
 }
 
 // secure closes raw if it fails.

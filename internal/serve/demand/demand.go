@@ -136,6 +136,9 @@ func New(config Config) *Client {
 
 // Run keeps the coordinator informed until ctx ends.
 func (c *Client) Run(ctx context.Context) {
+	var watcher sync.WaitGroup
+	watcher.Go(func() { c.watchAbsent(ctx) })
+	defer watcher.Wait()
 	ticker := time.NewTicker(TickEvery)
 	defer ticker.Stop()
 	for {

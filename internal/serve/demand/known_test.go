@@ -86,18 +86,6 @@ func TestAResumeThatAnotherNodeRefusedGetsNothingUnsaved(t *testing.T) {
 	})
 }
 
-// Node 3 may have returned as node 1 was cut off, and elected a coordinator with node 2.
-// All that node 1 sees is the same as in TestAViewerAtTheSlowNodeOfABareMajorityIsNotRefused.
-func TestANodeThatIsCutOffFromABareMajorityServesNothingUnsaved(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		r, _ := newEncodingRig(t, withUp(1, 2))
-		r.peers.Partition(1)
-		time.Sleep(2 * time.Second)
-		outcome, _ := r.Await(t.Context(), watching())
-		known.Bug(t, "Should be false", func(t require.TestingT) { require.False(t, outcome.Unsaved) })
-	})
-}
-
 // The coordinator ranks such a viewer as if it held nothing, and so before those who really are running dry.
 func TestAViewerWhoComesFromACDNsOpeningIsNoStart(t *testing.T) {
 	p, r := newAdmissionRig(wire.View{}), request()

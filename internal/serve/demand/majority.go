@@ -48,20 +48,38 @@ func (t *Table) hearOfMajority(now time.Time, m *wire.Answers) {
 
 // epochStands reports whether no other coordinator can have been elected. To hear the last one is no proof, since
 // one that is cut off may stay in office for seconds. So a majority must have followed it lately, unless that
-// majority was bare, and so left no other to elect anybody.
+// majority was bare, and the other nodes are known to be stopped still.
 func (t *Table) epochStands(now time.Time) bool {
 	followedLately := now.Sub(t.followed) < slowMajority
-	// A partition shrinks the view too, but later than this, since a silent node stays in it for over a second.
-	wasBare := !t.bareSince.IsZero() && t.bareSince.Sub(t.followed) < slowMajority
-	if !followedLately && !wasBare {
+	hasNoRival := t.wasBare() && now.Sub(t.othersStopped) < slowMajority
+	if !followedLately && !hasNoRival {
 		return false
 	}
 	return t.mayHaveMajority(now)
 }
 
+// wasBare reports whether the majority had no node to spare when it last answered. A partition shrinks the view too,
+// but later than this, since a silent node stays in it for over a second.
+func (t *Table) wasBare() bool {
+	return !t.bareSince.IsZero() && t.bareSince.Sub(t.followed) < slowMajority
+}
+
+// epochIsInDoubt reports whether requests wait for a bare majority whose last answer is about to be too old.
+func (t *Table) epochIsInDoubt(now time.Time) bool {
+	return len(t.waits) > 0 && now.Sub(t.followed) >= slowMajority/2 && t.wasBare() && t.mayHaveMajority(now)
+}
+
+// noteStopped takes how many members were not running at some time. That counts if the rest are a bare majority, which
+// can't do without this node. If they seem fewer, a firewall may be refusing on behalf of nodes that run.
+func (t *Table) noteStopped(at time.Time, stopped int) {
+	if t.members-stopped == t.majority() {
+		t.othersStopped = at
+	}
+}
+
 // mayHaveMajority reports whether the last coordinator that this node heard is still worth waiting for. A coordinator
-// that has lost its majority falls silent. But if the majority needs this very node, then nobody else can have been
-// elected, and the silence may be only this node's own bad link.
+// that has lost its majority falls silent. But if the majority needed this very node, the silence may be only this
+// node's own bad link, and a viewer would do no better at another.
 func (t *Table) mayHaveMajority(now time.Time) bool {
 	if t.UnconfirmedFor(now) >= slowestMajority {
 		return false

@@ -50,23 +50,24 @@ type Table struct {
 	self    member.ID
 	members int
 
-	born, beat time.Time
-	served     fading.Map[visit, int]      // requests that have not been continued
-	refused    fading.Map[visit, struct{}] // starts that had tickets
-	playheads  playhead.Table
-	waits      map[media.Key][]*wait
-	pending    wire.Demand
-	epoch      member.Epoch // the highest heard from
-	view       *wire.View   // its last
-	heard      time.Time    // when that one last spoke
-	followed   time.Time    // when a majority last answered a coordinator that hears this node
-	confirmed  time.Time    // when that coordinator could last commit, too
-	elected    time.Time    // when consensus last had a leader that has yet to speak as coordinator
-	bareSince  time.Time    // zero while more nodes are up than a majority needs
-	polls      []poll       // oldest first
-	succeeded  time.Time    // when the last coordinator followed another
-	hits       []hit        // oldest first
-	pauses     pauses
+	born, beat    time.Time
+	served        fading.Map[visit, int]      // requests that have not been continued
+	refused       fading.Map[visit, struct{}] // starts that had tickets
+	playheads     playhead.Table
+	waits         map[media.Key][]*wait
+	pending       wire.Demand
+	epoch         member.Epoch // the highest heard from
+	view          *wire.View   // its last
+	heard         time.Time    // when that one last spoke
+	followed      time.Time    // when a majority last answered a coordinator that hears this node
+	confirmed     time.Time    // when that coordinator could last commit, too
+	elected       time.Time    // when consensus last had a leader that has yet to speak as coordinator
+	bareSince     time.Time    // zero while more nodes are up than a majority needs
+	othersStopped time.Time    // when too few nodes last ran to elect anybody without this one
+	polls         []poll       // oldest first
+	succeeded     time.Time    // when the last coordinator followed another
+	hits          []hit        // oldest first
+	pauses        pauses
 	admissions
 }
 

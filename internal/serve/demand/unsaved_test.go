@@ -94,8 +94,11 @@ func TestALostSegmentIsMadeOnFullDisksOnlyWithItsRecordedBytes(t *testing.T) {
 	})
 }
 
-// stall has the coordinator go on answering like this, with no majority behind it.
+// stall has the coordinator go on answering like this, with no majority behind it. Node 3 is stopped if it is not up.
 func (r *rig) stall(answer wire.Answers) {
+	if !r.UpNodes().Has(3) {
+		r.peers.Net(3).Close()
+	}
 	r.peers.Net(2).Handle(peer.Uplink, func(member.ID, []byte) { r.send(2, answer) })
 }
 
@@ -176,8 +179,49 @@ func TestAWatcherIsAnsweredInTimeOnceABareMajorityIsLost(t *testing.T) {
 func TestAViewerAtTheSlowNodeOfABareMajorityIsNotRefused(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r, _ := newEncodingRig(t, withUp(1, 2))
-		r.peers.Partition(1)
+		r.peers.Net(3).Close()
+		r.peers.Partition(2)
 		requireUnsaved(t, r, watching())
+	})
+}
+
+// Node 3 may have returned as node 1 was cut off, and elected a coordinator with node 2.
+func TestANodeThatIsCutOffFromABareMajorityServesNothingUnsaved(t *testing.T) {
+	for came := time.Duration(0); came <= 5*time.Second; came += time.Second {
+		for _, apart := range []member.ID{1, 2} { // node 3 is silent, or takes connections
+			synctest.Test(t, func(t *testing.T) {
+				r, _ := newEncodingRig(t, withUp(1, 2))
+				r.peers.Partition(apart)
+				cut := time.Now()
+				time.Sleep(came)
+				_, err := r.Await(t.Context(), watching())
+				require.ErrorIs(t, err, demand.ErrNoMajority)
+				require.Greater(t, time.Since(cut), 6*time.Second, "it waits as long as ever, in case this is only a stall")
+			})
+		}
+	}
+}
+
+func TestAFirewallThatRefusesForEveryNodeIsNoProofThatAnyIsStopped(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		view := withUp(1, 2)
+		view.Coordinator = 2
+		r, _ := newEncodingRig(t, view)
+		r.peers.Net(2).Close()
+		r.peers.Net(3).Close()
+		_, err := r.Await(t.Context(), watching())
+		require.ErrorIs(t, err, demand.ErrNoMajority)
+	})
+}
+
+func TestUnsavedBytesEndWhenAStoppedNodeReturns(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, _ := newEncodingRig(t, withUp(1, 2))
+		r.stall(wire.Answers{})
+		requireUnsaved(t, r, watching())
+		r.peers.Restart(3)
+		_, err := r.Await(t.Context(), watching())
+		require.ErrorIs(t, err, demand.ErrNoMajority)
 	})
 }
 

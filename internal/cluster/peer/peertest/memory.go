@@ -5,6 +5,7 @@ import (
 	"io"
 	"net"
 	"sync"
+	"syscall"
 )
 
 // memoryListener accepts connections that use no socket, and so can run on simulated time.
@@ -47,7 +48,7 @@ func (l *memoryListener) dial(ctx context.Context) (net.Conn, error) {
 		return near, nil
 	case <-l.closed:
 		near.Close()
-		return nil, net.ErrClosed
+		return nil, syscall.ECONNREFUSED
 	case <-ctx.Done():
 		near.Close()
 		return nil, ctx.Err()
