@@ -58,11 +58,15 @@ func (l *Ledger) Head() (merge.Stamp, error) {
 // a stamp of another log.
 func (l *Ledger) Reached(s merge.Stamp) (member.LogIndex, error) {
 	list, err := termsOf(l.db)
+	return list.reached(s), err
+}
+
+func (list terms) reached(s merge.Stamp) member.LogIndex {
 	term := slices.IndexFunc(list, func(last merge.Stamp) bool { return last.TermID == s.TermID })
 	if term < 0 {
-		return 0, err
+		return 0
 	}
-	return min(s.Index, list[term].Index), err
+	return min(s.Index, list[term].Index)
 }
 
 // linkKey stores a link. One that starts in the ledger's own log has a bare index, and no term ID.

@@ -70,6 +70,9 @@ func (v *View) Lists(id media.TitleID) (bool, error) {
 	return found, errors.Join(listingErr, err)
 }
 
+// IsOwn reports whether a decision was made in the ledger's own log, and did not come with a merge.
+func (v *View) IsOwn(s merge.Stamp) bool { return !s.IsZero() && v.terms.reached(s) == s.Index }
+
 // Restrictions is what a disk keeps of a title. That leaves out the media and the names, unless a revision was
 // deleted or staged. A tombstone must not travel without the revisions that outlived it, or the title would pass
 // for deleted, nor a staging without the revision that it keeps on air.

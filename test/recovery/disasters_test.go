@@ -35,7 +35,7 @@ func (s *story) backUp() {
 func (s *story) restoreLate() {
 	backup := pick(s, s.backups)
 	s.Note("%s", s.operator("ledger", "restore", backup.path))
-	s.knows = s.knows.Join(backup.knows)
+	s.knows = s.knows.TakeIn(backup.knows)
 }
 
 // stop ends the nodes in order, so that the oracle knows exactly what each disk has.
@@ -124,11 +124,11 @@ func (s *story) disaster() {
 		s.Note("every ledger is lost, but for %s's in %s", survivor.ID, old.path)
 		s.replace("", ledgerOnly, s.Except(survivor)...)
 		s.replace(old.path, wholeFolder, survivor)
-		s.knows = old.knows.Join(s.knows.OnDisk())
+		s.knows = old.knows.TakeIn(s.knows.OnDisk())
 	case 5:
 		s.Note("the ledgers return from %s", old.path)
 		s.replace(old.path, ledgerOnly, s.Nodes...)
-		s.knows, needsRecovery = old.knows.Join(s.knows.OnDisk()), false
+		s.knows, needsRecovery = old.knows.TakeIn(s.knows.OnDisk()), false
 	case 6:
 		s.Note("the folders return from %s", old.path)
 		s.replace(old.path, wholeFolder, s.Nodes...)

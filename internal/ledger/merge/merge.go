@@ -40,6 +40,8 @@ type Source struct {
 	Stranger bool
 	// Vouched says that its tombstones from before release 0.4, which have neither content nor a stamp, are of this ledger's revisions.
 	Vouched bool
+	// Unstamped says that it is from before release 0.4, so none of its decisions is known to follow the ledger's.
+	Unstamped bool
 	// Awaited says that a recovery waits for it. Even a Foreign one's tombstones then bar the revisions that the ledger lacks.
 	Awaited bool
 }

@@ -11,7 +11,7 @@ import (
 // Kind is what a decision does.
 type Kind int
 
-// The first three decide whether a title or a token is open, and the others about one film.
+// The first three decide whether a title or a token is open, the next three about one film, and the last two about a title's keys.
 const (
 	Open Kind = iota
 	Withdraw
@@ -19,6 +19,8 @@ const (
 	Import // makes a film the newest, and puts it on air
 	Bury
 	stage // makes a film the newest, and keeps another on air
+	Protect
+	Unprotect
 )
 
 type decision struct {
@@ -36,6 +38,7 @@ const OffAir = 0
 type Knowledge struct {
 	holds map[*decision]bool // it has a record of these
 	after map[*decision]bool // and is known to follow these
+	own   map[*decision]bool // and made these in its own log
 }
 
 // Decide adds a decision about a title or a token. Film counts only for Import and Bury.
@@ -50,12 +53,31 @@ func (k Knowledge) Stage(title string, film, live int) Knowledge {
 
 func (k Knowledge) with(d *decision) Knowledge {
 	made := map[*decision]bool{d: true}
-	return k.Join(Knowledge{made, made})
+	next := k.Join(Knowledge{holds: made, after: made})
+	next.own = map[*decision]bool{d: true}
+	maps.Copy(next.own, k.own)
+	return next
+}
+
+// TakeIn is what a ledger knows once it has merged a backup or a disk. It takes no film of a title that it deleted itself.
+func (k Knowledge) TakeIn(other Knowledge) Knowledge {
+	joined := k.Join(other)
+	for deletion := range k.own {
+		if deletion.kind != Delete || len(k.Films(deletion.subject)) > 0 {
+			continue
+		}
+		if slices.Contains(joined.standing(deletion.subject, Open, Withdraw, Delete), deletion) {
+			maps.DeleteFunc(joined.holds, func(d *decision, _ bool) bool {
+				return d.subject == deletion.subject && d.bringsFilm() && !k.holds[d]
+			})
+		}
+	}
+	return joined
 }
 
 // Join gives what both have heard of.
 func (k Knowledge) Join(other Knowledge) Knowledge {
-	joined := Knowledge{map[*decision]bool{}, map[*decision]bool{}}
+	joined := Knowledge{map[*decision]bool{}, map[*decision]bool{}, k.own}
 	for _, side := range []Knowledge{k, other} {
 		maps.Copy(joined.holds, side.holds)
 		maps.Copy(joined.after, side.after)
@@ -73,7 +95,7 @@ func (k Knowledge) OnDisk() Knowledge {
 			whole[d.subject] = true
 		}
 	}
-	k.holds = maps.Clone(k.holds)
+	k.holds, k.own = maps.Clone(k.holds), nil
 	maps.DeleteFunc(k.holds, func(d *decision, _ bool) bool { return d.bringsFilm() && !whole[d.subject] })
 	return k
 }
@@ -102,6 +124,11 @@ func (k Knowledge) Stands(kind Kind, subject string) bool {
 // Closed reports whether a title must not play, or a token must not work.
 func (k Knowledge) Closed(subject string) bool {
 	return k.Stands(Withdraw, subject) || k.Stands(Delete, subject)
+}
+
+// Protected reports whether a title must not play in clear.
+func (k Knowledge) Protected(title string) bool {
+	return slices.ContainsFunc(k.standing(title, Protect, Unprotect), func(d *decision) bool { return d.kind == Protect })
 }
 
 // Films lists, in order, a title's films that were imported and never deleted.

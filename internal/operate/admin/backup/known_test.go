@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wick-cluster/wick/internal/known"
-	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/media"
 )
 
@@ -26,13 +25,4 @@ func TestARestoreKeepsTwoOldRevisionsWithOneNumber(t *testing.T) {
 	next.origin.Cluster = lost.origin.Cluster
 	result := next.merge(t, lost.backUp(t), keyOf(1))
 	known.Bug(t, `was \[a\]`, func(t require.TestingT) { require.Empty(t, result.LeftOut) })
-}
-
-func TestADeletedTitleDoesNotReturnWithARevisionThatTheDeletionNeverSaw(t *testing.T) {
-	lost := empty().must(t, replaceWith(first))
-	back := lost.rolledBack(t, lost.snapshot(t))
-	backup := lost.must(t, replaceWith(second)).backUp(t)
-	back.must(t, ledger.Command{Delete: []ledger.Deletion{{ID: "a", Whole: true}}}).merge(t, backup, keyOf(1))
-	title := back.current(t, "a")
-	known.Bug(t, `ID:"a~2"`, func(t require.TestingT) { require.Nil(t, title) })
 }

@@ -218,7 +218,7 @@ func TestALateBackupPlaysNoDeletedTitleUnderALaterRevision(t *testing.T) {
 		stranger := empty().must(t, add(sourced("a", "/a"))).must(t, whole)
 		for _, c := range []cluster{survivor, stranger} {
 			require.Equal(t, []string{"a"}, c.merge(t, backup, keyOf(1)).Restricted)
-			require.True(t, c.current(t, "a").Withdrawn)
+			require.Empty(t, c.revisions(t, "a"))
 		}
 	})
 	withSource(t, func(t *testing.T, lost cluster) {
@@ -330,7 +330,7 @@ func TestARestoreDeletesNoRevisionThatMayHaveFollowedADeletion(t *testing.T) {
 	back.must(t, add(sourced("a", "/a"))).must(t, ledger.Command{Delete: []ledger.Deletion{{ID: "a", Whole: true}}})
 	result := back.merge(t, later.backUp(t), keyOf(1))
 	require.False(t, back.Deleted("a~2"))
-	require.True(t, back.current(t, "a").Withdrawn)
+	require.Empty(t, back.revisions(t, "a"))
 	require.Equal(t, []string{"a"}, result.Restricted)
 }
 
@@ -365,4 +365,19 @@ func TestARestoreOntoSnapshotsFromBeforeASecondRecoveryKeepsAnUndeletedTitle(t *
 	first.merge(t, second.backUp(t), keyOf(1))
 	require.False(t, first.Deleted("a~2"))
 	require.EqualValues(t, "a~2", first.current(t, "a").ID)
+}
+
+func TestADeletedTitleDoesNotReturnWithARevisionThatTheDeletionNeverSaw(t *testing.T) {
+	lost := empty().must(t, replaceWith(first))
+	back := lost.rolledBack(t, lost.snapshot(t))
+	backup := lost.must(t, replaceWith(second)).must(t, remove(first.ID)).must(t, withdraw("a", false)).backUp(t)
+	back.must(t, ledger.Command{Delete: []ledger.Deletion{{ID: "a", Whole: true}}})
+	for range 2 {
+		require.Empty(t, back.with(t, lost.note(t)).merge(t, backup, keyOf(1)).LeftOut)
+		require.Empty(t, back.revisions(t, "a"))
+	}
+
+	back.must(t, replaceWith(third)).merge(t, backup, keyOf(1))
+	back.requireOnAir(t, third)
+	require.NotNil(t, back.revision(t, second.Content()), "no merge creates a deletion")
 }

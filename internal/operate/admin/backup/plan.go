@@ -77,6 +77,12 @@ func (p *Plan) weigh(incoming merge.Title, view *ledger.View) error {
 		incoming = p.onlyDeletion(incoming, own)
 	}
 	incoming = incoming.Join(p.titles[incoming.ID], p.Order)
+	if p.staysDeleted(incoming, own, view) {
+		if unseen := own.Join(incoming, p.Order).Revisions; len(unseen) > 0 {
+			note(&p.Restricted, own.ID)
+		}
+		incoming = incoming.Restrictions()
+	}
 	if own.KnowsStaging() { // so that the merge waits for rules that know it too
 		incoming.Live = incoming.LiveDecisions()
 	}
@@ -88,6 +94,18 @@ func (p *Plan) weigh(incoming merge.Title, view *ledger.View) error {
 		delete(p.titles, incoming.ID)
 	}
 	return nil
+}
+
+// staysDeleted reports whether an operator deleted the whole title in the ledger's own log, and no known decision
+// has undone that. The deletion was meant for every revision, so those that only the source has stay out. They get
+// no tombstone, since the source may be the later of the two: after an undeletion, a restore still brings them.
+func (p *Plan) staysDeleted(incoming, own merge.Title, view *ledger.View) bool {
+	if len(own.Revisions) > 0 || p.source.Unstamped {
+		return false
+	}
+	return slices.ContainsFunc(own.Access.Join(incoming.Access, p.Order), func(d merge.Decision[merge.Access]) bool {
+		return d.Value == merge.Deleted && view.IsOwn(d.Stamp)
+	})
 }
 
 // onlyDeletion gives all that another cluster may say of a title that this one has. It notes if the two have other media.

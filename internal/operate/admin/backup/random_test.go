@@ -96,26 +96,50 @@ func (s *story) decide() {
 	title := storyTitles[s.random.IntN(len(storyTitles))]
 	id := media.TitleID(title)
 	newest := s.live.current(s.t, id)
-	switch choice := s.random.IntN(12); {
+	switch choice := s.random.IntN(18); {
 	case newest == nil || choice < 3:
-		s.importFilm(id, s.newPlan(id), s.random.IntN(2) == 0)
+		s.importFilm(id, s.newPlan(id), s.toss())
 	case choice < 4:
-		s.importFilm(id, revise.Again(newest), false) // as a change of tracks does
-	case choice < 7 && newest.Held != "":
-		s.endStaging(newest, s.random.IntN(2) == 0)
-	case choice < 8:
-		s.say("withdraw %s: %v", title, choice == 7)
-		s.live.must(s.t, withdraw(id, choice == 7))
-		s.access(title, choice == 7)
-	case choice < 9:
+		s.changeLadder(newest)
+	case choice < 6:
+		s.protect(title, s.toss())
+	case choice < 12:
+		withdrawn := choice < 8
+		s.say("withdraw %s: %v", title, withdrawn)
+		s.live.must(s.t, withdraw(id, withdrawn))
+		s.access(title, withdrawn)
+	case choice < 14:
 		s.say("delete %s", title)
 		s.bury(title, func(*media.Title) bool { return true })
 		s.live.must(s.t, ledger.Command{Delete: []ledger.Deletion{{ID: id, Whole: true}}})
 		s.knows = s.knows.Decide(mergetest.Delete, title, 0)
+	case choice < 17 && newest.Held != "":
+		s.endStaging(newest, s.toss())
 	default:
 		isOld := func(r *media.Title) bool { return r.Replaced && r.ID != newest.Live && s.random.IntN(4) > 0 }
 		s.live.must(s.t, ledger.Command{Delete: s.bury(title, isOld)})
 	}
+}
+
+func (s *story) toss() bool { return s.random.IntN(2) == 0 }
+
+// changeLadder makes a revision that shares its tracks with the last, as a change of profile or of labels does.
+func (s *story) changeLadder(newest *media.Title) {
+	plan := revise.Again(newest)
+	if len(plan.Listed) > 1 && s.toss() {
+		plan.Listed = plan.Listed[1:]
+	}
+	s.importFilm(newest.ID.Base(), plan, false)
+}
+
+func (s *story) protect(title string, protected bool) {
+	s.say("protect %s: %v", title, protected)
+	kind, keys := mergetest.Unprotect, media.Protection("")
+	if protected {
+		kind, keys = mergetest.Protect, media.Protection(fmt.Sprint("keys ", len(s.steps)))
+	}
+	s.live.must(s.t, edit(ledger.Edit{ID: media.TitleID(title), Protection: &keys}))
+	s.knows = s.knows.Decide(kind, title, 0)
 }
 
 // newPlan has a length that no film has had, or at times that of one which was deleted.
@@ -240,7 +264,7 @@ func (s *story) step() {
 func (s *story) learn(news mergetest.Knowledge, merge func()) {
 	newest, live := filmOf(s.live.current(s.t, "a")), filmOf(s.live.onAir(s.t, "a"))
 	merge()
-	s.knows = s.knows.Join(news)
+	s.knows = s.knows.TakeIn(news)
 	if s.knows.Chose("a", newest, live) {
 		require.Equal(s.t, live, filmOf(s.live.onAir(s.t, "a")), "the cluster's own choice")
 	}
@@ -283,12 +307,13 @@ func (s *story) check() {
 		}
 		listed++
 		require.Equal(s.t, s.knows.Closed(title), newest.Withdrawn, "whether %s is withdrawn", title)
+		require.Equal(s.t, s.knows.Protected(title), newest.Protection != "", "whether %s is protected", title)
 		require.Contains(s.t, s.knows.Newest(title), filmOf(newest), "the newest film of %s", title)
 		decided := s.knows.OnAir(title)
 		if len(decided) > 0 {
 			require.Contains(s.t, decided, filmOf(s.live.onAir(s.t, id)), "the film that viewers of %s get", title)
 		}
-		if len(decided) > 1 {
+		if len(decided) != 1 {
 			require.True(s.t, s.live.isDisputed(s.t, id), "the status must name %s", title)
 		}
 	}
@@ -316,7 +341,7 @@ func tell(t *testing.T, seed uint64) {
 	}()
 	s.live.must(t, ledger.Command{Settings: []ledger.Setting{ledger.Switch(ledger.PrewarmPaused, true)}})
 	s.copies = []storyCopy{s.copy()}
-	for range 50 {
+	for range 75 {
 		s.step()
 		s.check()
 	}

@@ -81,7 +81,7 @@ func (b *Backup) Into(c Cluster) (*Restore, error) {
 		r.Source.Trail = slices.DeleteFunc(r.Source.Trail, func(link merge.Link) bool { return link.From.Index != 0 })
 	}
 	trusted := related || recovering
-	r.Source.Vouched = !stamped && trusted
+	r.Source.Unstamped, r.Source.Vouched = !stamped, !stamped && trusted
 	if !own { // its ids may be those of other machines here, and its authority is not trusted anyway
 		maps.DeleteFunc(r.Source.Credentials, func(name string, _ merge.Value[merge.Secret]) bool {
 			return strings.HasPrefix(name, ledger.RevokedPrefix)
