@@ -184,5 +184,8 @@ func runRestore(cmd *cobra.Command, args []string, client *api.Client) error {
 		return fmt.Errorf("the cluster has other bytes for %s of the backup, and keeps them: purge any cache that has the old ones",
 			count(result.Conflicts, "segment"))
 	}
+	if result.Foreign && result.Unsearched != "" { // or a script would go on to give up the other cluster
+		return errors.New("the other cluster's archived segments are not all copied")
+	}
 	return nil
 }

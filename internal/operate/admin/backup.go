@@ -138,12 +138,19 @@ func (h *backupHandler) mergeBackup(ctx context.Context, b *backup.Backup) (_ ap
 		return *result, err
 	}
 	result.Reopened = h.awaitsRestore()
+	addEvicted := func() {
+		if _, err := restore.Evicted(h.Life, h.Archive); err != nil {
+			result.Unsearched = err.Error()
+		}
+	}
+	if restore.Trusted { // or a viewer could have an evicted segment saved anew, before it has its record back
+		addEvicted()
+	}
 	if err := h.set(ctx, ledger.Reopen(h.Consensus.History()), ledger.Switch(ledger.Restoring, false)); err != nil {
 		return *result, err
 	}
-	// An archive can take long to list, so viewers don't wait for that.
-	if _, err := restore.Evicted(h.Life, h.Archive); err != nil {
-		result.Unsearched = err.Error()
+	if !restore.Trusted { // copying another cluster's objects takes long, and must not hold up eviction
+		addEvicted()
 	}
 	h.Log.Info("backup restored", "titles", result.Titles, "segments", result.Segments, "conflicts", result.Conflicts)
 	return *result, nil
@@ -180,25 +187,25 @@ func (h *backupHandler) abandonRestore() {
 	}
 }
 
-func (h *backupHandler) origin() ledger.Origin {
-	return ledger.Origin{Cluster: h.Cluster.Identity().BackupMark, History: h.Consensus.History()}
+func (d *decider) origin() ledger.Origin {
+	return ledger.Origin{Cluster: d.Cluster.Identity().BackupMark, History: d.Consensus.History()}
 }
 
-func (h *backupHandler) asTarget(ctx context.Context) backup.Cluster {
+func (d *decider) asTarget(ctx context.Context) backup.Cluster {
 	return backup.Cluster{
-		Ledger: h.Ledger, Origin: h.origin(), Key: h.backupKey(callerOf(ctx).Request),
+		Ledger: d.Ledger, Origin: d.origin(), Key: d.backupKey(callerOf(ctx).Request),
 		Commit: func(cmd ledger.Command) (*ledger.Result, error) {
-			result, err := h.commit(ctx, cmd)
+			result, err := d.commit(ctx, cmd)
 			if err != nil {
-				_ = h.current(ctx) // so that the merge sees what got in its way
+				_ = d.current(ctx) // so that the merge sees what got in its way
 			}
 			return result, err
 		},
 	}
 }
 
-func (h *backupHandler) backupKey(r *http.Request) backup.Key {
-	return backup.Key{Seals: h.Cluster.Identity().BackupKey, Opens: append(h.Cluster.BackupKeys(), clusterfile.LentBackupKeys(r)...)}
+func (d *decider) backupKey(r *http.Request) backup.Key {
+	return backup.Key{Seals: d.Cluster.Identity().BackupKey, Opens: append(d.Cluster.BackupKeys(), clusterfile.LentBackupKeys(r)...)}
 }
 
 // restoreReadLease takes over a backup's longer lease, unless the ledger has a length of its own.

@@ -70,6 +70,9 @@ func (h *recoveryHandler) reopen(r *http.Request) (api.None, error) {
 	if err := h.merger.mergeDisks(r.Context()); err != nil {
 		return api.None{}, err
 	}
+	if err := h.asTarget(r.Context()).FindEvicted(r.Context(), h.Archive); err != nil {
+		h.Log.Error("some evicted segments may lack their records: to search again, make a backup and restore it", "error", err)
+	}
 	h.Log.Warn("the operator has no backup, so the cluster serves what its ledger allows")
 	return api.None{}, h.set(r.Context(), ledger.Reopen(h.Consensus.History()))
 }

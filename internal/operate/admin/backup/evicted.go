@@ -28,13 +28,24 @@ func (r *Restore) Evicted(ctx context.Context, archive Archive) (found int, _ er
 		err := r.clone(ctx, archive)
 		return r.Result.Segments - before, err
 	}
+	err := r.searchAll(ctx, archive, r.backup.Archives())
+	return r.Result.Segments - before, err
+}
+
+// FindEvicted does the same for a cluster that has no backup.
+func (c Cluster) FindEvicted(ctx context.Context, archive Archive) error {
+	return (&Restore{into: c}).searchAll(ctx, archive, nil)
+}
+
+// searchAll goes through the cluster's own folders: those that the backup lists, or the ledger, or the bucket.
+func (r *Restore) searchAll(ctx context.Context, archive Archive, inBackup []ledger.Archive) error {
 	var folders []string
 	own, err := archive.Folders(ctx)
 	// A segment that the backup records on disks may have been evicted since. Repair looks for it in listed folders only.
 	for _, folder := range own {
 		err = errors.Join(err, r.borrow(ledger.Archive{Folder: folder}))
 	}
-	for _, a := range append(r.backup.Archives(), r.into.Ledger.Archives()...) {
+	for _, a := range append(inBackup, r.into.Ledger.Archives()...) {
 		if a.Cleared != ledger.Borrowed {
 			folders = append(folders, a.Folder)
 		}
@@ -42,7 +53,7 @@ func (r *Restore) Evicted(ctx context.Context, archive Archive) (found int, _ er
 	for _, folder := range slices.Compact(slices.Sorted(slices.Values(append(folders, own...)))) {
 		err = errors.Join(err, r.search(ctx, archive, ledger.Archive{Folder: folder}))
 	}
-	return r.Result.Segments - before, err
+	return err
 }
 
 func (r *Restore) search(ctx context.Context, archive Archive, folder ledger.Archive) error {
