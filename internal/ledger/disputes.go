@@ -11,8 +11,10 @@ import (
 // and ends when an operator has decided them all. A title whose live revision is missing counts as disputed too.
 
 func (d *catalogTxn) noteDispute(title merge.Title, mediaDisputed bool, at Decisions) {
+	// Another log's deletion only withdraws the revisions that it never saw.
+	outlivesDeletion := d.version >= member.Version8 && len(title.Revisions) > 0 && title.Access.Has(merge.Deleted)
 	dispute := Decisions{
-		Media: indexIf(mediaDisputed, at.Media), Withdrawn: indexIf(title.AccessDisputed(), at.Withdrawn),
+		Media: indexIf(mediaDisputed, at.Media), Withdrawn: indexIf(title.AccessDisputed() || outlivesDeletion, at.Withdrawn),
 		From: indexIf(title.From.Disputed(), at.From), Until: indexIf(title.Until.Disputed(), at.Until),
 		Protection: indexIf(title.Protection.Disputed(), at.Protection), Held: indexIf(title.Held.Disputed(), at.Held),
 	}

@@ -94,7 +94,7 @@ func (h *backupHandler) mergeBackup(ctx context.Context, b *backup.Backup) (_ ap
 	if err := h.merger.mergeDisks(ctx); err != nil {
 		return api.RestoreResult{}, err
 	}
-	restore, err := b.Into(h.asTarget(ctx))
+	restore, err := b.Into(h.asTarget(ctx, h.backupKey(callerOf(ctx).Request)))
 	if errors.Is(err, backup.ErrNotAwaited) {
 		return api.RestoreResult{}, refusal(http.StatusConflict, "%v", err)
 	} else if err != nil {
@@ -146,7 +146,7 @@ func (h *backupHandler) mergeBackup(ctx context.Context, b *backup.Backup) (_ ap
 	if restore.Trusted { // or a viewer could have an evicted segment saved anew, before it has its record back
 		addEvicted()
 	}
-	if err := h.set(ctx, ledger.Reopen(h.Consensus.History()), ledger.Switch(ledger.Restoring, false)); err != nil {
+	if err := h.set(ctx, append(h.Ledger.EndRecovery(h.Consensus.History()), ledger.Switch(ledger.Restoring, false))...); err != nil {
 		return *result, err
 	}
 	if !restore.Trusted { // copying another cluster's objects takes long, and must not hold up eviction
@@ -191,9 +191,9 @@ func (d *decider) origin() ledger.Origin {
 	return ledger.Origin{Cluster: d.Cluster.Identity().BackupMark, History: d.Consensus.History()}
 }
 
-func (d *decider) asTarget(ctx context.Context) backup.Cluster {
+func (d *decider) asTarget(ctx context.Context, key backup.Key) backup.Cluster {
 	return backup.Cluster{
-		Ledger: d.Ledger, Origin: d.origin(), Key: d.backupKey(callerOf(ctx).Request),
+		Ledger: d.Ledger, Origin: d.origin(), Key: key,
 		Commit: func(cmd ledger.Command) (*ledger.Result, error) {
 			result, err := d.commit(ctx, cmd)
 			if err != nil {

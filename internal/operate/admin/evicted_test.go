@@ -2,6 +2,8 @@ package admin
 
 import (
 	"context"
+	"net/http"
+	"net/http/httptest"
 	"sync/atomic"
 	"testing"
 
@@ -46,7 +48,9 @@ func TestARecoveredClusterServesOnlyOnceItHasSearchedItsArchive(t *testing.T) {
 			_, err := f.holder().Restore(t.Context(), file)
 			require.NoError(t, err)
 		} else {
-			require.NoError(t, f.holder().Reopen(t.Context()))
+			recovery := recoveryHandler{decider: f.handler.merger.decider, merger: f.handler.merger}
+			_, err := recovery.reopen(httptest.NewRequest(http.MethodPost, "/", nil))
+			require.NoError(t, err)
 		}
 		require.False(t, served.Load())
 		record, _, err := f.leader.Record(key)

@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
-	"github.com/wick-cluster/wick/internal/ledger"
+	"github.com/wick-cluster/wick/internal/operate/admin/backup"
 	"github.com/wick-cluster/wick/internal/operate/admin/roster"
 	"github.com/wick-cluster/wick/internal/operate/api"
 	"github.com/wick-cluster/wick/internal/operate/clusterfile"
@@ -70,11 +70,11 @@ func (h *recoveryHandler) reopen(r *http.Request) (api.None, error) {
 	if err := h.merger.mergeDisks(r.Context()); err != nil {
 		return api.None{}, err
 	}
-	if err := h.asTarget(r.Context()).FindEvicted(r.Context(), h.Archive); err != nil {
+	if err := h.asTarget(r.Context(), backup.Key{}).FindEvicted(r.Context(), h.Archive); err != nil {
 		h.Log.Error("some evicted segments may lack their records: to search again, make a backup and restore it", "error", err)
 	}
 	h.Log.Warn("the operator has no backup, so the cluster serves what its ledger allows")
-	return api.None{}, h.set(r.Context(), ledger.Reopen(h.Consensus.History()))
+	return api.None{}, h.set(r.Context(), h.Ledger.EndRecovery(h.Consensus.History())...)
 }
 
 // revokeOthers ends the certificates of the nodes that a founding or a recovery has left out. No surviving

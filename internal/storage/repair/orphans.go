@@ -21,12 +21,23 @@ func (s *Service) reportOrphans(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return s.markOrphans(ctx, s.cfg.Copies.Provenance.Stored(func(id media.TitleID) bool { return deleted[id] }))
+	lost, err := l.LostDeletions(cleared, s.cfg.Copies.History())
+	if err != nil {
+		return err
+	}
+	for id := range lost {
+		deleted[id] = true
+	}
+	book := s.cfg.Copies.Provenance
+	return s.markOrphans(ctx, book.Stored(func(id media.TitleID) bool { return deleted[id] }), lost, book.IsUnproven)
 }
 
-// reportArchivedOrphans does the same for a folder of the archive that is in use. Ledgers that went back to
+// lostDeletions has the titles whose lost revisions an operator has deleted.
+type lostDeletions = map[media.TitleID]ledger.LostDeletion
+
+// reportArchivedOrphans does the same for a folder of the archive. Ledgers that went back to
 // snapshots keep their folder, and have forgotten some of its tracks.
-func (s *Service) reportArchivedOrphans(ctx context.Context, folder ledger.Archive, titles []media.TitleID) error {
+func (s *Service) reportArchivedOrphans(ctx context.Context, folder ledger.Archive, titles []media.TitleID, lost lostDeletions) error {
 	if len(titles) == 0 {
 		return nil
 	}
@@ -34,14 +45,19 @@ func (s *Service) reportArchivedOrphans(ctx context.Context, folder ledger.Archi
 	if err != nil {
 		return err
 	}
-	return s.markOrphans(ctx, stored)
+	return s.markOrphans(ctx, stored, lost, func(media.TitleID) bool { return !s.cfg.Archive.InUse(folder.Folder) })
 }
 
-func (s *Service) markOrphans(ctx context.Context, stored []media.TitleID) error {
+func (s *Service) markOrphans(ctx context.Context, stored []media.TitleID, lost lostDeletions, isOfEarlierHistory func(name media.TitleID) bool) error {
 	l := s.cfg.Ledger
 	isOrphan := func(name media.TitleID) bool {
-		if l.Deleted(name) {
+		if _, known, err := l.Title(name); known || err != nil || l.Deleted(name) {
 			return false
+		}
+		deletion, asked := lost[name.Base()]
+		isOld := deletion.ThisHistoryToo || isOfEarlierHistory(name)
+		if asked && isOld {
+			return true
 		}
 		state, err := l.TitleState(name)
 		return err == nil && state.Ended

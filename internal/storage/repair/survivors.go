@@ -54,20 +54,23 @@ func (r *recorder) catchUp(ctx context.Context) error {
 		r.history, r.tried = h, map[media.TitleID]bool{}
 	}
 	version := r.cfg.Ledger.CatalogVersion()
-	titles, fresh, awaited := map[media.TitleID]bool{}, false, false
+	titles, fresh := map[media.TitleID]bool{}, false
+	var awaited []string
 	for _, id := range r.cfg.Copies.Provenance.Survivors() {
 		title, known, err := r.cfg.Ledger.Title(id)
 		switch {
 		case err != nil:
 			return err
 		case !known:
-			awaited = awaited || !r.cfg.Ledger.Deleted(id)
+			if !r.cfg.Ledger.Deleted(id) {
+				awaited = append(awaited, string(id.Base()))
+			}
 		case r.cfg.Copies.Provenance.MadeBy(title):
 			titles[id], fresh = true, fresh || !r.tried[id]
 		}
 	}
 	if fresh {
-		if err := r.announce(ctx, true, 0); err != nil {
+		if err := r.set(ctx, r.cfg.Copies.SurvivorsSetting(true, 0)); err != nil {
 			return err
 		}
 		defer r.cfg.Copies.BeginRecording()()
@@ -79,15 +82,12 @@ func (r *recorder) catchUp(ctx context.Context) error {
 		}
 		r.tried = titles
 	}
-	if err := r.announce(ctx, awaited, version); err != nil {
+	note := r.cfg.Copies.SurvivorsSetting(len(awaited) > 0, version)
+	if err := r.set(ctx, ledger.WithAwaitedTitles(note, awaited)); err != nil {
 		return err
 	}
 	r.cfg.Copies.Announced(r.history)
 	return nil
-}
-
-func (r *recorder) announce(ctx context.Context, left bool, through uint64) error {
-	return r.set(ctx, r.cfg.Copies.SurvivorsSetting(left, through))
 }
 
 // recordAll fails only if the ledger can't be changed. A copy that it can't record stays where it is.

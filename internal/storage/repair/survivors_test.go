@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
-	"github.com/wick-cluster/wick/internal/known"
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/media"
 	"github.com/wick-cluster/wick/internal/storage/copies/copiestest"
@@ -125,5 +124,8 @@ func TestALostRevisionHoldsUpNoDrainOnceItsTitleIsBack(t *testing.T) {
 	plan.Named, plan.Salt = true, "another"
 	c.Apply(ledger.Command{Titles: []media.Title{{ID: c.segments[0].Key.Title.At(2), Plan: plan}}})
 	require.Eventually(t, func() bool { return string(noted()) != before }, patience, poll)
-	known.Bug(t, "Expected nil", func(t require.TestingT) { require.Nil(t, noted()) })
+	id := c.segments[0].Key.Title
+	require.Eventually(t, func() bool { return c.Ledger.AwaitedTitles(1) == string(id) }, patience, poll)
+	c.Apply(ledger.Command{Delete: []ledger.Deletion{{ID: id, Lost: true}}})
+	require.Eventually(t, func() bool { return noted() == nil && c.Node(1).Store.Empty() }, patience, poll)
 }

@@ -186,6 +186,16 @@ func (k Knowledge) OnAir(title string) (films []int) {
 	return slices.Compact(films)
 }
 
+// NeedsDecision reports whether a title that has films lacks a single decision about which one viewers get.
+// A deletion forgets the decisions before it, so whoever overrules one has accepted the film that was left.
+func (k Knowledge) NeedsDecision(title string) bool {
+	onAir := k.OnAir(title)
+	if len(onAir) > 1 || k.Stands(Delete, title) {
+		return true
+	}
+	return len(onAir) == 0 && len(k.standing(title, Delete)) == 0
+}
+
 // Chose reports whether a standing decision has these for a title's newest film and its live one, and neither is deleted.
 func (k Knowledge) Chose(title string, newest, live int) bool {
 	stands := slices.ContainsFunc(k.standing(title, Import, stage), func(d *decision) bool { return d.film == newest && d.live == live })

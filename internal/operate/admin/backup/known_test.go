@@ -26,3 +26,12 @@ func TestARestoreKeepsTwoOldRevisionsWithOneNumber(t *testing.T) {
 	result := next.merge(t, lost.backUp(t), keyOf(1))
 	known.Bug(t, `was \[a\]`, func(t require.TestingT) { require.Empty(t, result.LeftOut) })
 }
+
+func TestATakedownOutlastsTheLossOfAllThatRecordedIt(t *testing.T) {
+	lost := empty().must(t, replaceWith(first))
+	backup := lost.backUp(t)
+	next := lost.must(t, withdraw("a", true)).recovered(t, nil)
+	next.merge(t, backup, keyOf(1))
+	title := next.current(t, "a")
+	known.Bug(t, "it plays again", func(t require.TestingT) { require.True(t, title.Withdrawn, "it plays again") })
+}

@@ -346,11 +346,7 @@ func TestADeletionAfterARecoveryFromNothingOutlastsALateRestore(t *testing.T) {
 			next.must(t, ledger.Command{Settings: []ledger.Setting{ledger.Reopen(next.origin.History)}})
 			next.must(t, ledger.Command{Delete: []ledger.Deletion{{ID: "a", Whole: true}}}).merge(t, lost.backUp(t), keyOf(1))
 			require.True(t, next.Deleted("a"))
-			if oldDeleted && next == fromDisks {
-				require.Nil(t, next.current(t, "a"), "the disks had its second revision, so the deletion named that")
-				continue
-			}
-			require.True(t, next.current(t, "a").Withdrawn, "no tombstone names its second revision")
+			require.Empty(t, next.revisions(t, "a"))
 		}
 	}
 }

@@ -313,7 +313,7 @@ func (s *story) check() {
 		if len(decided) > 0 {
 			require.Contains(s.t, decided, filmOf(s.live.onAir(s.t, id)), "the film that viewers of %s get", title)
 		}
-		if len(decided) != 1 {
+		if s.knows.NeedsDecision(title) {
 			require.True(s.t, s.live.isDisputed(s.t, id), "the status must name %s", title)
 		}
 	}

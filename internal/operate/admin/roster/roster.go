@@ -217,9 +217,13 @@ func (r *Roster) decide(ctx context.Context, c change) (outcome, error) {
 }
 
 func (r *Roster) state(view wire.View) state {
+	unrecorded := map[member.ID]string{}
+	for _, id := range nodesUnder(r.Ledger, ledger.SurvivorsPrefix) {
+		unrecorded[id] = r.Ledger.AwaitedTitles(id)
+	}
 	return state{
 		members: r.Consensus.Members(), up: view.Up, joining: r.Consensus.Joining(), stopping: r.stopping(),
-		draining: nodesUnder(r.Ledger, ledger.DrainPrefix), unrecorded: nodesUnder(r.Ledger, ledger.SurvivorsPrefix),
+		draining: nodesUnder(r.Ledger, ledger.DrainPrefix), unrecorded: unrecorded,
 		removed: Removed(r.Ledger), revoked: Revoked(r.Ledger),
 	}
 }

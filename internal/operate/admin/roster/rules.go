@@ -14,8 +14,8 @@ type state struct {
 	up                member.Set
 	joining, stopping []member.ID // have no vote yet; have leave to stop
 	draining, removed []member.ID
-	revoked           []member.ID // are among the removed too
-	unrecorded        []member.ID // have copies that no drain would move
+	revoked           []member.ID          // are among the removed too
+	unrecorded        map[member.ID]string // have copies that no drain would move, of these titles among others
 }
 
 func refuse(format string, args ...any) Refusal { return Refusal(fmt.Sprintf(format, args...)) }
@@ -59,10 +59,15 @@ func (s state) admit(newcomer member.Member) (member.Member, Refusal) {
 }
 
 func (s state) mayDrain(id member.ID) Refusal {
-	if refusal := s.maySpare(id); refusal != "" || !slices.Contains(s.unrecorded, id) {
+	titles, hasSurvivors := s.unrecorded[id]
+	if refusal := s.maySpare(id); refusal != "" || !hasSurvivors {
 		return refusal
 	}
-	return refuse("%s has copies from before a recovery, whose titles are not back: restore, import or delete those first, or stop it and remove it by force", id)
+	if titles != "" {
+		titles = ", such as " + titles
+	}
+	return refuse("%s has copies from before a recovery, whose titles are not back%s: restore, import or delete those first, or stop it and remove it by force. "+
+		`If you have imported them since, run "wick catalog delete --old-revisions" on them`, id, titles)
 }
 
 func (s state) maySpare(id member.ID) Refusal {

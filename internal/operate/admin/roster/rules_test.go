@@ -71,7 +71,8 @@ func TestMembersWithoutAVoteCountForNoMajority(t *testing.T) {
 
 func TestANodeWhoseCopiesHaveNoRecordsYetGoesOnlyByForce(t *testing.T) {
 	s := cluster(t, 5, 1, 2, 3, 4)
-	s.unrecorded = []member.ID{4, 5}
+	s.unrecorded = map[member.ID]string{4: "film", 5: ""}
+	require.Contains(t, s.mayDrain(4), "such as film")
 	require.ErrorContains(t, s.mayDrain(4), "from before a recovery")
 	require.ErrorContains(t, s.mayRemove(4, 0, false), "from before a recovery")
 	require.Empty(t, s.mayRemove(5, 0, true))

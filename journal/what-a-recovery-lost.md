@@ -1,0 +1,28 @@
+# What a recovery lost
+
+Five known issues came from one thing: the cluster goes on without knowing what a lost ledger had. Two have a fix. Three have no whole one.
+
+## A deleted title, and a revision that the deletion never saw
+| option | why not |
+|---|---|
+| Give the revision a tombstone | The backup may be the later of the two, after a return to snapshots. Release 0.4 destroyed undeleted titles so. |
+| Leave it out under any standing deletion | The result would depend on which of two backups came first. |
+| **Leave it out only under a deletion from the ledger's own log** | Chosen. That log is the same whatever is merged, and nothing is destroyed. |
+
+## A lost revision's segments
+| option | why not |
+|---|---|
+| Erase every unknown track with the last old revision | The lost one may be the newest, and a later backup would put it on air with no copies. Nor did `delete film~1` ask for that. |
+| Only report them | The wait could then never succeed, and the drain would still be refused. |
+| **A deletion of its own, which counts only if the media were decided after the loss** | Chosen. Nothing that was lost can follow such a decision, so any backup would add the lost revision as an old one. |
+
+I first took "decided in this ledger" for "decided after the loss". A stale surviving ledger has its own decisions too, so a recovery now notes where it ended. A return to snapshots leaves no such note. There the import and the deletion must share a term.
+
+## What can't be fixed
+Each proof gives two pasts that leave the cluster with the same bytes, and call for different answers.
+
+**A segment whose record and copies are all lost.** In one past it was saved, and in the other nobody asked for it. The second must be encoded, so the first is too. The recipe and the encoder's build make those the same bytes, unless an encoder is faulty. If they do differ, viewers have had both by the time that a backup shows it. To take the backup's hash would then break the promise a second time, and leave a record that no copy or encode can meet. What wick can do is to use every trace before it serves: the backup, the disks, and now [the archive](bugs/a-recovery-served-before-it-searched-the-archive.md). It does not yet search the archive for a title that is imported later.
+
+**Two revisions from 0.4 or older with one number.** Their URLs have only that number, so the old release has already served both films under them. One URL can't go on giving both. Another number would keep the backup's plan, but none of the URLs that were promised. Later releases name tracks by content, so they make no new such pair.
+
+**A takedown that no ledger, disk or backup kept.** In one past the operator withdrew the title after the backup, and in the other not. A restore that kept every title down would be right in the first, and would undo every release in the second.
