@@ -1,6 +1,6 @@
 # What a recovery lost
 
-Five known issues came from one thing: the cluster goes on without knowing what a lost ledger had. Two have a fix. Three have no whole one.
+Five known issues came from one thing: the cluster goes on without knowing what a lost ledger had. One has a fix, one has part of one, and three have no whole one.
 
 ## A deleted title, and a revision that the deletion never saw
 | option | why not |
@@ -8,6 +8,8 @@ Five known issues came from one thing: the cluster goes on without knowing what 
 | Give the revision a tombstone | The backup may be the later of the two, after a return to snapshots. Release 0.4 destroyed undeleted titles so. |
 | Leave it out under any standing deletion | The result would depend on which of two backups came first. |
 | **Leave it out only under a deletion from the ledger's own log** | Chosen. That log is the same whatever is merged, and nothing is destroyed. |
+
+I first did so for any backup. An older test showed the price: a backup that shares no log with the ledger may be from after an undeletion, and its title vanished. So such a title still comes back withdrawn, as does one whose deletion came with a merge. There the deletion and the revision fit both orders, and in one of them the film must stay.
 
 ## A lost revision's segments
 | option | why not |

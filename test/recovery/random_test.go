@@ -65,6 +65,7 @@ func play(t *testing.T, seed uint64) {
 	s := &story{Cluster: c, t: t, random: rand.New(rand.NewPCG(seed, 0)), tokens: map[string]string{}}
 	c.Unbundle(nil)
 	c.ShortenLease()
+	s.knows = s.knows.Decide(mergetest.Open, "other", 0) // the backups and snapshots have this in their past
 	s.backUp()
 	s.snapshot()
 	for range *rounds {

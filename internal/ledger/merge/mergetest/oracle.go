@@ -59,9 +59,13 @@ func (k Knowledge) with(d *decision) Knowledge {
 	return next
 }
 
-// TakeIn is what a ledger knows once it has merged a backup or a disk. It takes no film of a title that it deleted itself.
+// TakeIn is what a ledger knows once it has merged a backup or a disk. It takes no film of a title that it
+// deleted itself, unless the two have no past in common.
 func (k Knowledge) TakeIn(other Knowledge) Knowledge {
 	joined := k.Join(other)
+	if len(joined.after) == len(k.after)+len(other.after) {
+		return joined
+	}
 	for deletion := range k.own {
 		if deletion.kind != Delete || len(k.Films(deletion.subject)) > 0 {
 			continue
@@ -190,10 +194,10 @@ func (k Knowledge) OnAir(title string) (films []int) {
 // A deletion forgets the decisions before it, so whoever overrules one has accepted the film that was left.
 func (k Knowledge) NeedsDecision(title string) bool {
 	onAir := k.OnAir(title)
-	if len(onAir) > 1 || k.Stands(Delete, title) {
-		return true
+	if len(onAir) > 0 {
+		return len(onAir) > 1
 	}
-	return len(onAir) == 0 && len(k.standing(title, Delete)) == 0
+	return k.Stands(Delete, title) || len(k.standing(title, Delete)) == 0
 }
 
 // Chose reports whether a standing decision has these for a title's newest film and its live one, and neither is deleted.

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wick-cluster/wick/internal/known"
+	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/media"
 )
 
@@ -34,4 +35,17 @@ func TestATakedownOutlastsTheLossOfAllThatRecordedIt(t *testing.T) {
 	next.merge(t, backup, keyOf(1))
 	title := next.current(t, "a")
 	known.Bug(t, "it plays again", func(t require.TestingT) { require.True(t, title.Withdrawn, "it plays again") })
+}
+
+func TestABackupsDeletionReachesARevisionThatItNeverSaw(t *testing.T) {
+	lost := empty().must(t, replaceWith(first))
+	back := lost.rolledBack(t, lost.snapshot(t))
+	earlier := lost.must(t, replaceWith(second)).backUp(t)
+	later := back.must(t, ledger.Command{Delete: []ledger.Deletion{{ID: "a", Whole: true}}}).backUp(t)
+	next := back.recovered(t, nil)
+	next.merge(t, later, keyOf(1))
+	next.merge(t, earlier, keyOf(1))
+	require.True(t, next.isDisputed(t, "a"))
+	title := next.current(t, "a")
+	known.Bug(t, "it is back", func(t require.TestingT) { require.Nil(t, title, "it is back") })
 }

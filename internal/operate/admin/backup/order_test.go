@@ -218,8 +218,9 @@ func TestALateBackupPlaysNoDeletedTitleUnderALaterRevision(t *testing.T) {
 		stranger := empty().must(t, add(sourced("a", "/a"))).must(t, whole)
 		for _, c := range []cluster{survivor, stranger} {
 			require.Equal(t, []string{"a"}, c.merge(t, backup, keyOf(1)).Restricted)
-			require.Empty(t, c.revisions(t, "a"))
 		}
+		require.Nil(t, survivor.current(t, "a"))
+		require.True(t, stranger.current(t, "a").Withdrawn)
 	})
 	withSource(t, func(t *testing.T, lost cluster) {
 		survivor := lost.recovered(t, lost.must(t, whole).snapshot(t))
@@ -330,7 +331,7 @@ func TestARestoreDeletesNoRevisionThatMayHaveFollowedADeletion(t *testing.T) {
 	back.must(t, add(sourced("a", "/a"))).must(t, ledger.Command{Delete: []ledger.Deletion{{ID: "a", Whole: true}}})
 	result := back.merge(t, later.backUp(t), keyOf(1))
 	require.False(t, back.Deleted("a~2"))
-	require.Empty(t, back.revisions(t, "a"))
+	require.True(t, back.current(t, "a").Withdrawn)
 	require.Equal(t, []string{"a"}, result.Restricted)
 }
 
@@ -346,7 +347,11 @@ func TestADeletionAfterARecoveryFromNothingOutlastsALateRestore(t *testing.T) {
 			next.must(t, ledger.Command{Settings: []ledger.Setting{ledger.Reopen(next.origin.History)}})
 			next.must(t, ledger.Command{Delete: []ledger.Deletion{{ID: "a", Whole: true}}}).merge(t, lost.backUp(t), keyOf(1))
 			require.True(t, next.Deleted("a"))
-			require.Empty(t, next.revisions(t, "a"))
+			if next == fromDisks {
+				require.Nil(t, next.current(t, "a"), "the disks show that the deletion came after the backup")
+				continue
+			}
+			require.True(t, next.current(t, "a").Withdrawn, "no tombstone names its second revision")
 		}
 	}
 }

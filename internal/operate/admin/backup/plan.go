@@ -98,9 +98,10 @@ func (p *Plan) weigh(incoming merge.Title, view *ledger.View) error {
 
 // staysDeleted reports whether an operator deleted the whole title in the ledger's own log, and no known decision
 // has undone that. The deletion was meant for every revision, so those that only the source has stay out. They get
-// no tombstone, since the source may be the later of the two: after an undeletion, a restore still brings them.
+// no tombstone, so after an undeletion a restore still brings them. A source that can't be ordered with the ledger
+// at all may have undeleted the title, which then only stays withdrawn.
 func (p *Plan) staysDeleted(incoming, own merge.Title, view *ledger.View) bool {
-	if len(own.Revisions) > 0 || p.source.Unstamped {
+	if len(own.Revisions) > 0 || p.source.Unstamped || !p.related {
 		return false
 	}
 	return slices.ContainsFunc(own.Access.Join(incoming.Access, p.Order), func(d merge.Decision[merge.Access]) bool {

@@ -340,6 +340,7 @@ func tell(t *testing.T, seed uint64) {
 		}
 	}()
 	s.live.must(t, ledger.Command{Settings: []ledger.Setting{ledger.Switch(ledger.PrewarmPaused, true)}})
+	s.access(ledger.PrewarmPaused, true) // all copies have this in their past
 	s.copies = []storyCopy{s.copy()}
 	for range 75 {
 		s.step()
