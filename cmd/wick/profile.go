@@ -2,7 +2,6 @@ package main
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"strings"
 	"text/tabwriter"
@@ -10,7 +9,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/wick-cluster/wick/internal/operate/api"
-	"github.com/wick-cluster/wick/internal/operate/attention"
 )
 
 func profileCommand() *cobra.Command {
@@ -47,16 +45,8 @@ stay the same keep their URLs and their saved segments.`,
 		if p.Outdated == 0 || keepTitles {
 			return nil
 		}
-		return errors.Join(applyProfile(cmd, client, p.Name), heldBack(p))
+		return applyProfile(cmd, client, p.Name)
 	})
-}
-
-// heldBack is an error if the viewers of some titles can't get a profile's present definition.
-func heldBack(p api.NamedProfile) error {
-	if len(p.Held) == 0 {
-		return nil
-	}
-	return fmt.Errorf("viewers of %s keep the old ladder while a revision is staged: promote that, or discard it and repeat the command", attention.Names(p.Held, false))
 }
 
 // applyProfile gives the titles of a profile its present definition.

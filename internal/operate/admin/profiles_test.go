@@ -133,19 +133,35 @@ func TestCuesComeByCatalogueOrByJSON(t *testing.T) {
 	assert.Empty(t, title.Cues)
 }
 
-func TestAProfileNamesTheLiveRevisionsThatItCannotReach(t *testing.T) {
+func TestAProfileReachesTheViewersOfAStagedTitleAndAirsNothingStaged(t *testing.T) {
 	for _, staged := range []string{"standard", "mine"} {
 		f := newFollower(t)
 		f.setProfile(t, "240,720")
 		f.mustImport(t, profiledFilm)
-		f.change(func() { f.fingerprint = "corrected" })
+		f.change(func() { f.fingerprint, f.hasSidecar = "corrected", true })
 		f.importWith(t, api.Catalog{Stage: true}, "id,source,profile\nfilm,second.mp4,"+staged+"\n")
 
 		p := f.setProfile(t, "240")
 		assert.Equal(t, []any{1, 1, theFilm}, []any{p.Titles, p.Outdated, p.Held}, staged)
 		f.importWith(t, api.Catalog{Profile: "mine"}, "")
-		assert.Equal(t, 1, f.setProfile(t, "240").Outdated, staged)
+		assert.Equal(t, 1, f.setProfile(t, "240").Outdated, "every file now has the staged master")
+		hidden := f.trackNames(t)
+
+		f.change(func() { f.fingerprint = "first" })
+		result := f.importWith(t, api.Catalog{Profile: "mine"}, "")
+		require.Empty(t, result.LeftOut)
+		assert.Equal(t, 1, result.Replaced)
+		live, _, err := f.leader.Live("film")
+		require.NoError(t, err)
+		assert.Equal(t, "first", live.Plan.Source.Fingerprint)
+		assert.Len(t, live.Plan.Tracks(), 1, "one rung, and no staged subtitles")
+		for _, name := range hidden {
+			track, _, err := f.leader.Title(media.TitleID(name))
+			require.NoError(t, err)
+			assert.True(t, track.Staged)
+		}
 		require.NoError(t, f.client.Promote(t.Context(), theFilm))
+		assert.Equal(t, hidden, f.trackNames(t))
 		assert.Zero(t, f.setProfile(t, "240").Outdated, staged)
 	}
 }

@@ -18,7 +18,7 @@ type NamedProfile struct {
 	Titles int `json:"titles"`
 	// Outdated counts those of its titles that still have an earlier definition.
 	Outdated int `json:"outdated"`
-	// Held names the titles whose live revision has an earlier definition, and keeps it while another is staged.
+	// Held names the titles whose live revision has an earlier definition, while another is staged.
 	Held []string `json:"held,omitempty"`
 }
 

@@ -125,11 +125,33 @@ func (s *story) toss() bool { return s.random.IntN(2) == 0 }
 
 // changeLadder makes a revision that shares its tracks with the last, as a change of profile or of labels does.
 func (s *story) changeLadder(newest *media.Title) {
-	plan := revise.Again(newest)
+	id := newest.ID.Base()
+	live := s.live.onAir(s.t, id)
+	if live == nil || live.ID == newest.ID || s.toss() {
+		s.importFilm(id, s.otherLadder(newest), false)
+		return
+	}
+	aired := s.nextFilm(id, s.otherLadder(live))
+	staged := s.nextFilm(id, revise.Again(newest))
+	staged.ID = id.At(aired.ID.Revision() + 1)
+	for s.live.Deleted(staged.ID) {
+		staged.ID = id.At(staged.ID.Revision() + 1)
+	}
+	s.say("air film %d as %s, beneath film %d", filmOf(&aired), aired.ID, s.films)
+	s.live.must(s.t, ledger.Command{
+		Titles: []media.Title{aired, staged},
+		Edits:  []ledger.Edit{{ID: id, Media: staged.ID, Held: new(aired.Content())}},
+		Delete: s.bury(string(id), func(r *media.Title) bool { return r.Staged }),
+	})
+	s.knows = s.knows.Decide(mergetest.Import, string(id), filmOf(&aired)).Stage(string(id), s.films, filmOf(&aired))
+}
+
+func (s *story) otherLadder(revision *media.Title) media.Plan {
+	plan := revise.Again(revision)
 	if len(plan.Listed) > 1 && s.toss() {
 		plan.Listed = plan.Listed[1:]
 	}
-	s.importFilm(newest.ID.Base(), plan, false)
+	return plan
 }
 
 func (s *story) protect(title string, protected bool) {

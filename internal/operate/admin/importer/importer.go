@@ -107,6 +107,8 @@ type Import struct {
 	place       member.LogIndex
 	holds       int  // rows
 	onlyProfile bool // it may change nothing else of a title's media
+	// stagedTitles have a live revision that such an import changes too.
+	stagedTitles []media.TitleID
 	// mayLackPlace says that it has no place, and needs one if a known title's file turns out to hold other media.
 	mayLackPlace bool
 	total        api.ImportResult
@@ -152,6 +154,9 @@ func (r *Import) Run(ctx context.Context, progress func(api.ImportProgress)) (ap
 		run = r.runSources
 	}
 	err := run(ctx)
+	if err == nil {
+		err = r.reprofileLive(ctx)
+	}
 	slices.SortStableFunc(r.total.Taken, func(a, b api.Taken) int { return cmp.Compare(a.ID, b.ID) })
 	if err != nil {
 		return r.total, err

@@ -49,7 +49,11 @@ func EachProfiled(l *ledger.Ledger, visit func(*media.Title, profile.Profile)) e
 func (r *Import) ListOutdated(present profile.Profile) error {
 	r.Replace, r.SkipBad, r.onlyProfile = true, true, true
 	return EachProfiled(r.Ledger, func(title *media.Title, p profile.Profile) {
-		if p.Name == present.Name && p != present && !title.Replaced { // an import builds only on the newest revision
+		switch {
+		case p.Name != present.Name, p == present:
+		case title.Replaced:
+			r.stagedTitles = append(r.stagedTitles, title.ID.Base())
+		default:
 			r.Rows = append(r.Rows, catalog.Row{ID: title.ID.Base(), Source: title.Plan.Source.Location, Popularity: title.Popularity})
 		}
 	})
