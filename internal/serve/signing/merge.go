@@ -9,27 +9,44 @@ import (
 
 // Merge gives the settings by which the ring takes in a backup's rotations. Those that only the ring
 // has were made after a recovery, so they are put last. Whatever either side retired stays retired.
+//
+// That gives them higher serials, so two sides may know one key under two. The higher one counts, and the
+// keys after it move up with it. Otherwise a key that it retired could draw level with it, or pass it.
 func (ring Keyring) Merge(backup Keyring) (settings []ledger.Setting) {
-	has := func(in Keyring, key Key) bool {
-		return slices.ContainsFunc(in, func(k Key) bool { return k.ID == key.ID })
+	if !slices.ContainsFunc(backup, func(key Key) bool { return ring.find(key.ID) == nil }) {
+		return nil
 	}
-	for _, key := range backup {
-		if !has(ring, key) {
+	var shift, serial, lastShared uint64
+	for _, key := range slices.Backward(backup) {
+		own := ring.find(key.ID)
+		serial = key.rotation.Serial + shift
+		if own != nil {
+			lastShared = max(lastShared, own.rotation.Serial)
+			serial = max(serial, own.rotation.Serial)
+			shift = serial - key.rotation.Serial
+		}
+		if own == nil || own.rotation.Serial != serial {
+			key.rotation.Serial = serial
 			settings = append(settings, key.setting())
 		}
 	}
-	if len(settings) == 0 {
-		return nil
-	}
-	serial := backup[0].rotation.Serial
 	for _, key := range slices.Backward(ring) {
-		if !has(backup, key) && !backup.mayHaveDeleted(key) {
+		if backup.find(key.ID) == nil && key.rotation.Serial >= lastShared && !backup.mayHaveDeleted(key) {
 			serial++
 			key.rotation.Serial = serial
 			settings = append(settings, key.setting())
 		}
 	}
 	return settings
+}
+
+// find gives nil if the ring has no such key.
+func (ring Keyring) find(id KeyID) *Key {
+	i := slices.IndexFunc(ring, func(k Key) bool { return k.ID == id })
+	if i < 0 {
+		return nil
+	}
+	return &ring[i]
 }
 
 // mayHaveDeleted reports whether a key fits a gap, such as the first release left when it retired one.
