@@ -100,6 +100,14 @@ func (d *catalogTxn) deleteRevisionAndTracks(id media.TitleID) error {
 		return err
 	}
 	names := slices.DeleteFunc(revision.Names(), func(name media.TitleID) bool { return uses[name] > 0 })
+	// The counts leave out that a revision from release 0.4 lists its own tracks. Version 7 overlooked that.
+	mayHaveBorrowed := slices.ContainsFunc(names, func(name media.TitleID) bool { return !name.Hashed() && name != id })
+	if mayHaveBorrowed && d.version != member.Version7 {
+		names, err = unlisted(d, names)
+		if err != nil {
+			return err
+		}
+	}
 	d.newTombstones[id.Base()] = append(d.newTombstones[id.Base()], merge.Tombstone{Content: revision.Content(), ID: id, Tracks: names})
 	return errors.Join(d.addRestrictedFiles(id, revision.Plan.FileIDs()), d.deleteUnlistedTracks(names))
 }

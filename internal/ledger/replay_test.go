@@ -23,9 +23,9 @@ type recordedStep struct {
 	Ledger []byte // the beginning of its snapshot's SHA-256
 }
 
-// readOldLogs gives those of release 0.4, and of a build before it that wrote version 4 by other rules.
+// readOldLogs gives those of release 0.4, of a build before it that wrote version 4 by other rules, and of versions 6 and 7.
 func readOldLogs(t *testing.T) (all [][]recordedStep) {
-	for _, commit := range []string{"40ca1f5", "5d01528"} {
+	for _, commit := range []string{"40ca1f5", "5d01528", "f6e34e0", "9edf7bb"} {
 		packed, err := os.ReadFile("testdata/logs-" + commit + ".cbor.gz")
 		require.NoError(t, err)
 		unpacked, err := gzip.NewReader(bytes.NewReader(packed))

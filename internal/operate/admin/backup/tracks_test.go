@@ -9,6 +9,7 @@ import (
 	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/media"
+	"github.com/wick-cluster/wick/internal/operate/admin/revise"
 	"github.com/wick-cluster/wick/internal/operate/api"
 )
 
@@ -94,4 +95,14 @@ func TestARestoreTakesTheLaterPlaceOfEveryFile(t *testing.T) {
 	lost.must(t, ledger.Command{Relocate: []ledger.Relocation{move}, Edits: []ledger.Edit{{ID: "a", Media: "a"}}})
 	survivor.merge(t, lost.backUp(t), keyOf(1))
 	require.Equal(t, "/moved", survivor.current(t, "a").Plan.Files[0].Source.Location)
+}
+
+func TestATombstoneNamesNoTrackOfALivingRevisionFromRelease4(t *testing.T) {
+	old := sourced("a", "/a")
+	borrower := media.Title{ID: "a~2", Plan: revise.Again(&old)}
+	borrower.Plan.Named = true
+	c := empty().must(t, add(old, borrower, third)).must(t, remove(borrower.ID))
+	for title := range c.note(t).Walk {
+		require.Empty(t, title.Tombstones[0].Tracks)
+	}
 }
