@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"fmt"
+	"net/http"
 	"slices"
 	"time"
 
@@ -191,6 +192,34 @@ func (r *Import) commitFound(ctx context.Context, c *change) error {
 	for _, move := range c.found {
 		fmt.Fprintln(subject, move.ID, move.To.Location)
 	}
-	_, err := r.Commit(ctx, ledger.Command{Relocate: c.found, Once: subject.Sum(nil)})
-	return err
+	result, err := r.Commit(ctx, ledger.Command{Relocate: c.found, Once: subject.Sum(nil)})
+	if err != nil || !slices.Contains(result.Relocated, ledger.Moved) {
+		return err
+	}
+	if err := r.Current(ctx); err != nil {
+		return err
+	}
+	return r.checkFound(c.found)
+}
+
+// checkFound fails if a file's record changed just before its move, and so still names another place. It is no fault
+// that the file was found in two places, that another import found it too, or that its title is gone.
+func (r *Import) checkFound(found moves) error {
+	for _, move := range found {
+		title, err := r.Ledger.FilesOf(move.ID.Base())
+		if err != nil {
+			return err
+		}
+		arrived := len(title.Revisions) == 0
+		for _, file := range filesOf(title.Revisions) {
+			leadsThere := func(other ledger.Relocation) bool { return other.To.Location == file.Location }
+			if file.SameContent(&move.To) && slices.ContainsFunc(found, leadsThere) {
+				arrived = true
+			}
+		}
+		if !arrived {
+			return refusal(http.StatusConflict, fmt.Errorf("title %s: %w", move.ID.Base(), errMeanwhile))
+		}
+	}
+	return nil
 }
