@@ -77,7 +77,8 @@ func (c Command) Needs() member.Version {
 	if c.Requires != 0 || len(c.IfFewer) > 0 || c.Growth != nil {
 		version = max(version, member.Version7)
 	}
-	if c.Merge != nil && slices.ContainsFunc(c.Merge.Titles, func(t merge.Title) bool { return len(t.RestrictedFiles) > 0 || t.KnowsStaging() }) {
+	hasFieldsOfVersion7 := func(t merge.Title) bool { return len(t.RestrictedFiles) > 0 || t.KnowsStaging() }
+	if c.Merge != nil && slices.ContainsFunc(c.Merge.Titles, hasFieldsOfVersion7) {
 		version = max(version, member.Version7)
 	}
 	if slices.ContainsFunc(c.Delete, func(d Deletion) bool { return d.Lost }) {

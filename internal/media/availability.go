@@ -26,8 +26,8 @@ type Availability struct {
 	Held TitleID `cbor:"5,keyasint,omitempty"`
 }
 
-// HeldAtNone is the hold of a title that was staged before viewers had any revision of it.
-const HeldAtNone TitleID = revisionMark
+// OffAir is the hold of a title that was staged before viewers had any revision of it.
+const OffAir TitleID = revisionMark
 
 // Protection is a title's content keys, wrapped so that only package drm can read them.
 type Protection string

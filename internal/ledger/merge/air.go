@@ -13,13 +13,9 @@ import (
 // A revision has aired if any log's decision made it live. Only such a one plays without a preview. Its number says
 // nothing about that, since a merge gives new numbers.
 
-const (
-	// OffAir is live in a title that viewers have no revision of.
-	OffAir = media.HeldAtNone
-	// holdLifted is how a disk's file of version 6 records a promotion or a discard. It stands for
-	// whichever revision was the newest then. A discard has left a tombstone for that one.
-	holdLifted Content = ""
-)
+// holdLifted is how a disk's file of version 6 records a promotion or a discard. It stands for
+// whichever revision was the newest then. A discard has left a tombstone for that one.
+const holdLifted Content = ""
 
 // Choice names a title's newest revision and its live one. Both are empty if it has no revision.
 type Choice struct {
@@ -90,7 +86,7 @@ func (t Title) usableLive(order *Order) (usable Value[Content]) {
 // keepsOffAir reports whether a decision staged a title that viewers had no revision of. That ends with the staged revision.
 func (t Title) keepsOffAir(live Decision[Content]) bool {
 	isDeleted := func(newest Decision[Content]) bool { return newest.Stamp == live.Stamp && !t.lists(newest.Value) }
-	return live.Value == OffAir && !slices.ContainsFunc(t.Current, isDeleted)
+	return live.Value == media.OffAir && !slices.ContainsFunc(t.Current, isDeleted)
 }
 
 // Replaced lists the revisions that have aired, if a standing decision has another on air in their place.
@@ -136,14 +132,14 @@ func (t Title) Choose(present Choice, replaced []Content, order *Order) (c Choic
 		c.Newest = t.last(t.lists)
 	}
 	if c.Live == "" {
-		c.Live = OffAir
+		c.Live = media.OffAir
 	}
 	return c, sure
 }
 
 // pick gives the present value if a decision has it, or else the last revision that one has, or nothing.
 func (t Title) pick(decisions Value[Content], present Content) Content {
-	isUsable := present == OffAir || t.lists(present)
+	isUsable := present == media.OffAir || t.lists(present)
 	if isUsable && decisions.Has(present) {
 		return present
 	}

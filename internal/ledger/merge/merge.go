@@ -65,7 +65,7 @@ type Title struct {
 	// Held is what version 6 had in the place of Live. See Upgraded.
 	Held Value[Content] `cbor:"11,keyasint,omitempty"`
 
-	// Live is the revision that new viewers get, or OffAir. It is left out if the title was never staged, and Current then says.
+	// Live is the revision that new viewers get, or media.OffAir. It is left out if the title was never staged, and Current then says.
 	Live Value[Content] `cbor:"90,keyasint,omitempty"`
 	// Unaired lists those of the Revisions that were never live.
 	Unaired []Content `cbor:"91,keyasint,omitempty"`

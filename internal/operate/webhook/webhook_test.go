@@ -389,7 +389,7 @@ func TestABacklogNeitherFloodsAFailingReceiverNorDelaysATakedown(t *testing.T) {
 func TestATitleThatIsOnlyStagedIsNotReady(t *testing.T) {
 	simulate(t, func(_ *testing.T, w *world) {
 		w.add("a")
-		w.edit(ledger.Edit{ID: "a", Held: new(media.HeldAtNone)})
+		w.edit(ledger.Edit{ID: "a", Held: new(media.OffAir)})
 		w.hears(time.Second, "a title.withdrawn staged")
 		w.edit(ledger.Edit{ID: "a", Held: new(media.TitleID)})
 		w.hears(time.Second, "a title.ready")

@@ -20,7 +20,10 @@ import (
 	"github.com/wick-cluster/wick/internal/operate/admin/revise"
 )
 
-var histories = flag.Uint64("histories", 400, "how many random histories to hold against the oracle")
+var (
+	histories = flag.Uint64("histories", 400, "how many random histories to hold against the oracle")
+	firstSeed = flag.Uint64("first-seed", 0, "the seed of the first history")
+)
 
 // story runs real ledgers through random decisions, losses and merges. Each revision that it imports is a film with a number of its own.
 type story struct {
@@ -191,7 +194,7 @@ func (s *story) importFilm(id media.TitleID, plan media.Plan, staged bool) {
 	edit := ledger.Edit{ID: id, Media: next.ID}
 	if staged || next.Held != "" {
 		s.say("stage film %d as %s", s.films, next.ID)
-		edit.Held = new(media.HeldAtNone)
+		edit.Held = new(media.OffAir)
 		if live != nil {
 			edit.Held = new(live.Content())
 		}
@@ -348,7 +351,7 @@ func TestRandomLossesAndMergesAgreeWithTheOracle(t *testing.T) {
 		t.Run(fmt.Sprint(shard), func(t *testing.T) {
 			t.Parallel()
 			for seed := shard; seed < *histories; seed += shards {
-				tell(t, seed)
+				tell(t, *firstSeed+seed)
 			}
 		})
 	}

@@ -281,7 +281,7 @@ func (r *Import) holdOf(titleState *ledger.TitleState) *media.TitleID {
 	case !r.Stage:
 		return nil
 	case titleState.Current == nil:
-		return new(media.HeldAtNone)
+		return new(media.OffAir)
 	}
 	return new(titleState.Current.Content())
 }
