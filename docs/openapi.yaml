@@ -224,7 +224,7 @@ paths:
       operationId: deleteTitles
       tags: [Many titles at once]
       summary: Deletes titles, or revisions that have been replaced, for good
-      description: It needs `Wick-Place`. Every id is checked first, and a failure leaves all of them deleted or none. It takes the admin token, or one with the role `titles`. It answers once the change holds on every node, so allow it a minute.
+      description: It needs `Wick-Place`. Every id is checked first, and a failure leaves all of them deleted or none. `ID~lost` names the revisions that a recovery lost, once the title has been imported again. It takes the admin token, or one with the role `titles`. It answers once the change holds on every node, so allow it a minute.
       parameters:
         - {$ref: '#/components/parameters/place'}
         - {$ref: '#/components/parameters/idempotencyKey'}
@@ -1314,7 +1314,7 @@ components:
         pass_ac3: {type: boolean, description: Pass AC-3 and E-AC-3 audio through.}
         titles: {type: integer}
         outdated: {type: integer, description: Counts those of its titles that still have an earlier definition.}
-        held: {type: array, items: {type: string}, description: 'Names the titles whose live revision has an earlier definition, and keeps it while another is staged.'}
+        held: {type: array, items: {type: string}, description: 'Names the titles whose live revision has an earlier definition, while another is staged.'}
     NamedTokens:
       type: object
       description: Lists the tokens that have a name and a role.

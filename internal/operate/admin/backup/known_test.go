@@ -49,3 +49,13 @@ func TestABackupsDeletionReachesARevisionThatItNeverSaw(t *testing.T) {
 	title := next.current(t, "a")
 	known.Bug(t, "it is back", func(t require.TestingT) { require.Nil(t, title, "it is back") })
 }
+
+func TestARevisionThatSnapshotsLostIsDeletedAfterAnElectionToo(t *testing.T) {
+	c := empty().must(t, replaceWith(first))
+	back := c.rolledBack(t, c.snapshot(t)).must(t, replaceWith(second))
+	back.term++
+	back.must(t, ledger.Command{Delete: []ledger.Deletion{{ID: "a", Lost: true}}})
+	deletions, err := back.LostDeletions(0, back.origin.History)
+	require.NoError(t, err)
+	known.Bug(t, "they stay", func(t require.TestingT) { require.True(t, deletions["a"].ThisHistoryToo, "they stay") })
+}
