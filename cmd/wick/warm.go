@@ -64,10 +64,14 @@ func distinct(ids []string) []string {
 	})
 }
 
-// awaitWarm polls the titles that are not whole yet. It gives up on a segment that can't be made.
+// mendedWithin is how long the cluster may take to notice that a broken title's source is back.
+const mendedWithin = 5 * time.Second
+
+// awaitWarm polls the titles that are not whole yet. It gives up on one that stays broken and gains no segment.
 func awaitWarm(ctx context.Context, client *api.Client, ids []string, bar *progress) error {
 	type tally struct{ saved, total int }
 	tallies := map[string]tally{}
+	hopeful := map[string]time.Time{} // when each last gave reason to wait
 	for {
 		var all tally
 		for _, id := range ids {
@@ -81,11 +85,14 @@ func awaitWarm(ctx context.Context, client *api.Client, ids []string, bar *progr
 				if title.State == api.Withdrawn || title.State == api.Expired {
 					return fmt.Errorf("%s is %s", id, title.State)
 				}
-				if title.Health != nil && title.Health.State == api.Broken {
-					return fmt.Errorf("a segment of %s can't be made: %s", id, printable(title.Health.Reason))
-				}
 				for _, marks := range title.Saved {
 					t = tally{t.saved + strings.Count(marks, "1"), t.total + len(marks)}
+				}
+				broken := title.Health != nil && title.Health.State == api.Broken
+				if !seen || !broken || t.saved > tallies[id].saved {
+					hopeful[id] = time.Now()
+				} else if time.Since(hopeful[id]) > mendedWithin {
+					return fmt.Errorf("a segment of %s can't be made: %s", id, printable(title.Health.Reason))
 				}
 				tallies[id] = t
 			}

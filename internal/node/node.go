@@ -287,6 +287,7 @@ func (n *node) startWork() {
 	n.encoder, n.pool, n.stills = every, processes, stills.NewMaker(every, max(2, n.Slots/2))
 	n.onClose(n.encoder.Close)
 	startRenewal()
+	n.stills.Share(n.owners(), renewer.Unread)
 
 	coordinator.New(coordinator.Config{
 		Self: n.Self, Net: n.net, Consensus: n.consensus, Ledger: n.ledger, Cost: n.encoder.Cost, Prewarm: n.Prewarm, Fleet: n.demand.Fleet,
@@ -298,7 +299,7 @@ func (n *node) startWork() {
 	})
 	n.worker = worker.New(worker.Config{
 		Slots: n.Slots, Net: n.net, Consensus: n.consensus, Encoder: n.encoder, Copies: n.copies, Holder: n.heartbeat, Audit: n.startAudit(),
-		Memory: n.encodeMemory(), Unavailable: n.unavailable, Log: n.Log, Metrics: n.metrics, StaleEpoch: staleEpoch,
+		Memory: n.encodeMemory(), Unavailable: n.unavailable, Notice: renewer.Notice, Log: n.Log, Metrics: n.metrics, StaleEpoch: staleEpoch,
 	})
 	n.welcomeWorkers(renewer.Flawed)
 	n.demand.MakeLocally = n.worker.MakeLocally

@@ -8,8 +8,6 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
-	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -115,7 +113,7 @@ func keysFail(t *testing.T, store *sources.Store) {
 	requireNoBlame(t, c)
 }
 
-func TestFileThatOneNodeCanReadBlamesItsTitle(t *testing.T) {
+func TestFileThatOneNodeCanReadBlamesTheOthers(t *testing.T) {
 	rig.Parallel(t)
 	content, c := film(t), rig.Up(t, rig.Options{Slots: 4})
 	reader := c.Nodes[0]
@@ -130,17 +128,10 @@ func TestFileThatOneNodeCanReadBlamesItsTitle(t *testing.T) {
 	})
 	const own = "/proc/self/cwd/film.mp4"
 	c.Wick("catalog", "import", catalogue(c, map[string]string{"private": own, "crowded": own, "shared": put(t, t.TempDir()+"/film.mp4", content)}))
-	awaitBlame := func(id string) {
-		rig.Await(t, "status names "+id+" and a node", func() bool { return says(c, "Title "+id+" is broken, as n[23] found.*no such file") })
-	}
 	const segments = 8
 	for index := range uint32(segments) {
 		want := play(t, reader, segment("shared", index)).Whole(t)
 		assert.Equal(t, want, play(t, c.Nodes[index%3], segment("private", index)).Whole(t))
-	}
-	// One viewer's segments may all go to the reader, and then nothing has failed.
-	if slices.ContainsFunc(c.Nodes, func(n *rig.Node) bool { return strings.Contains(n.Log(), "no such file") }) {
-		awaitBlame("private")
 	}
 
 	c.Note("more viewers start at once than the reader has slots")
@@ -152,7 +143,16 @@ func TestFileThatOneNodeCanReadBlamesItsTitle(t *testing.T) {
 	for index := range uint32(segments) {
 		assert.Equal(t, play(t, reader, segment("shared", index)).Whole(t), play(t, c.Nodes[index%3], segment("crowded", index)).Whole(t))
 	}
-	awaitBlame("crowded")
+	poster := reader.Get("/titles/private/poster.jpg")
+	require.Equal(t, http.StatusOK, poster.Status)
+	for _, n := range c.Nodes[1:] {
+		assert.Equal(t, poster.Body, n.Get("/titles/private/poster.jpg").Body)
+		rig.Await(t, "status names "+n.ID, func() bool {
+			return says(c, n.ID+".*: it fails at sources that n1 can use, such as that of (private|crowded).*no such file")
+		})
+	}
+	c.Wick("warm", "private", "--wait")
+	assert.False(t, says(c, "is broken"))
 	for _, n := range c.Nodes {
 		assert.Empty(t, reader.Sees(n).Fault, n.ID)
 	}

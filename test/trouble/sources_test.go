@@ -10,6 +10,7 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -20,6 +21,7 @@ import (
 
 	"github.com/wick-cluster/wick/internal/media"
 	"github.com/wick-cluster/wick/internal/need"
+	"github.com/wick-cluster/wick/internal/operate/api"
 	"github.com/wick-cluster/wick/internal/sleep"
 	"github.com/wick-cluster/wick/test/rig"
 )
@@ -243,4 +245,28 @@ func TestLibraryThatDisappears(t *testing.T) {
 	require.NoError(t, os.Rename(folder+".gone", folder))
 	c.Nodes[0].Segment(media.Key{Title: "film0", Rendition: media.R720, Index: 3}).Whole(t)
 	judge(t, audience)
+}
+
+func TestAnExpiredURLBreaksItsTitleOnceItHasLasted(t *testing.T) {
+	rig.Parallel(t)
+	l := newLibrary(t, 1)
+	var mended atomic.Bool
+	l.fail(func() bool { return !mended.Load() }, func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusForbidden) })
+	health := func() string {
+		title, err := l.Nodes[0].API.Title(t.Context(), "film0")
+		require.NoError(t, err)
+		return title.Health.State
+	}
+	began := time.Now()
+	l.Nodes[0].Segment(l.films[0]).Refused(t)
+	for time.Since(began) < 40*time.Second {
+		require.NotEqual(t, api.Broken, health())
+		time.Sleep(time.Second)
+	}
+	rig.Await(t, "status calls the title broken", func() bool { return strings.Contains(attention(t, l.Cluster), "Title film0 is broken") })
+	require.Equal(t, api.Broken, health())
+	require.Contains(t, l.Refuses("warm", "film0", "--wait"), "403 Forbidden")
+
+	mended.Store(true)
+	l.Wick("warm", "film0", "--wait")
 }

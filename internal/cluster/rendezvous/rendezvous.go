@@ -5,6 +5,7 @@ package rendezvous
 import (
 	"context"
 	"encoding/binary"
+	"math/rand/v2"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -56,12 +57,57 @@ func (n *Nodes) WhileUp(ctx context.Context, node member.ID) (context.Context, c
 // that of here: the other may lack a mount, an encoder or the new program.
 func Ask[Request, Reply any](ctx context.Context, n *Nodes, name, path string, req Request, here func(context.Context, Request) (Reply, error)) (Reply, error) {
 	if node := n.Owner(name); node != n.Net.Self() {
-		call, stop := n.WhileUp(ctx, node)
-		defer stop()
 		var reply Reply
-		if n.Net.Call(call, node, path, req, &reply) == nil {
+		if n.Call(ctx, node, path, req, &reply) == nil {
 			return reply, nil
 		}
 	}
 	return here(ctx, req)
+}
+
+// Others lists the other nodes that are up.
+func (n *Nodes) Others() (up []member.ID) {
+	for _, m := range n.Net.Members() {
+		if m.ID != n.Net.Self() && n.Up(m.ID) {
+			up = append(up, m.ID)
+		}
+	}
+	return up
+}
+
+// Substitutes picks a few of the others at random, to try what this node could not do.
+func (n *Nodes) Substitutes() []member.ID {
+	const few = 3
+	others := n.Others()
+	rand.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
+	return others[:min(few, len(others))]
+}
+
+// Call waits for a node's reply for as long as that node is up.
+func (n *Nodes) Call(ctx context.Context, node member.ID, path string, request, reply any) error {
+	ctx, stop := n.WhileUp(ctx, node)
+	defer stop()
+	return n.Net.Call(ctx, node, path, request, reply)
+}
+
+// AskAround asks some nodes at once, and gives the first good answer.
+func AskAround[T any](ctx context.Context, nodes []member.ID, ask func(context.Context, member.ID) (T, bool)) (none T, from member.ID) {
+	type answer struct {
+		value T
+		from  member.ID
+		good  bool
+	}
+	answers := make(chan answer, len(nodes))
+	for _, node := range nodes {
+		go func() {
+			value, good := ask(ctx, node)
+			answers <- answer{value, node, good}
+		}()
+	}
+	for range nodes {
+		if a := <-answers; a.good {
+			return a.value, a.from
+		}
+	}
+	return none, member.None
 }

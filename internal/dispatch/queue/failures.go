@@ -46,6 +46,8 @@ var deleted = wire.Answer{Failure: "the title was deleted"}
 type failure struct {
 	answer wire.Answer
 	until  time.Time
+	// mayPass says that it breaks its title only if it lasts, which package renew decides.
+	mayPass bool
 }
 
 func (q *Queue) troubleOf(now time.Time, j *job) *trouble {
@@ -93,9 +95,9 @@ func (q *Queue) resting(now time.Time, key media.Key, plan *media.Plan) (a wire.
 }
 
 // backOff rests a title. Failures that come during a rest are of the same fault, and don't lengthen it.
-func (q *Queue) backOff(now time.Time, j *job, a wire.Answer, least time.Duration) {
+func (q *Queue) backOff(now time.Time, j *job, a wire.Answer, mayPass bool, least time.Duration) {
 	t := q.troubleOf(now, j)
-	t.last.answer = a
+	t.last.answer, t.last.mayPass = a, mayPass
 	if !now.Before(t.last.until) {
 		t.rest = min(max(least, 2*t.rest), longestRest)
 		t.last.until = now.Add(t.rest)
@@ -148,6 +150,9 @@ func (q *Queue) fail(now time.Time, l *lease, plan *media.Plan, f wire.Failure, 
 		q.enqueue(j)
 		return
 	}
+	if f.Unavailable && q.passOn(j, w) {
+		return
+	}
 	reachedFloor := f.NoCopies && j.want.priority == media.Prewarm // which is how prewarm ends
 	if _, resting := q.resting(now, j.key, j.plan); !resting && !reachedFloor {
 		q.alarm(w.id, j.key, f.Reason)
@@ -178,6 +183,22 @@ func (q *Queue) fail(now time.Time, l *lease, plan *media.Plan, f wire.Failure, 
 	q.retryOrGiveUp(now, l, f, again)
 }
 
+// passOn has another worker try a source that a member could not read, since that member alone may lack a mount or
+// keys. It reports whether there is one to try. Until the last has failed, nothing is held against the title.
+func (q *Queue) passOn(j *job, failed *worker) bool {
+	if failed.guest() || slices.Contains(j.failedOn, failed) {
+		return false
+	}
+	tried := append(slices.Clone(j.failedOn), failed)
+	untried := func(w *worker) bool { return j.fits(w, tried) }
+	if len(j.leases) > 0 || len(tried) >= attempts || !slices.ContainsFunc(q.workers, untried) {
+		return false
+	}
+	j.failedOn = tried
+	q.enqueue(j)
+	return true
+}
+
 // retryOrGiveUp decides what becomes of the job of a lease that has failed. again says that its worker had failed
 // it before.
 func (q *Queue) retryOrGiveUp(now time.Time, l *lease, f wire.Failure, again bool) {
@@ -193,8 +214,10 @@ func (q *Queue) retryOrGiveUp(now time.Time, l *lease, f wire.Failure, again boo
 	passes := f.Unavailable || noRoomToRestore
 	// A crash, as for want of memory, says nothing against the source.
 	answer := wire.Answer{Key: j.key, Failure: f.Reason, Retry: passes || kept || f.Crashed}
+	decoderCrashed := f.Crashed && j.plan.Source != nil
+	mayPass := f.Unavailable || decoderCrashed
 	if passes {
-		q.backOff(now, j, answer, 2*sourcePatience)
+		q.backOff(now, j, answer, mayPass, 2*sourcePatience)
 	}
 	switch {
 	case len(j.leases) > 0 || j.claimed:
@@ -203,9 +226,9 @@ func (q *Queue) retryOrGiveUp(now time.Time, l *lease, f wire.Failure, again boo
 	case f.Unavailable:
 		q.park(j, now.Add(2*turn))
 	case len(j.suspects) >= limit && !l.born.Before(j.firstFailed): // attempts that overlap may share one mishap
-		q.troubleOf(now, j).failed[j.key] = failure{answer, now.Add(failedFor)}
+		q.troubleOf(now, j).failed[j.key] = failure{answer, now.Add(failedFor), mayPass}
 		q.effects.Counts.Failed++
-		q.backOff(now, j, answer, failedFor)
+		q.backOff(now, j, answer, mayPass, failedFor)
 		q.settle(j, answer)
 	case again:
 		q.park(j, now.Add(turn))

@@ -127,6 +127,19 @@ func TestUnavailableSourceIsTriedWhileAViewerWaitsAndIsNoWorkersFault(t *testing
 	require.Empty(t, r.benched())
 }
 
+func TestAMemberThatCanNotReadASourceHandsItsJobOn(t *testing.T) {
+	r, k := newRig(t, 3, 1), key("film", 0)
+	r.prewarm(media.Pinned, []media.Key{k})
+	for range 3 {
+		require.Empty(t, r.Overview(r.now).Failures, "a member has yet to try")
+		r.step()
+		r.fail(k, wire.Failure{Reason: "no such folder", Unavailable: true})
+	}
+	failures := r.Overview(r.now).Failures
+	require.Len(t, failures, 1)
+	require.True(t, failures[0].MayPass)
+}
+
 func TestTitleThatFailsRestsForLongerEachTime(t *testing.T) {
 	r, tries := newRig(t, 1, 1), 0
 	for range 10 * 60 {

@@ -63,14 +63,14 @@ func (w *worker) state(now time.Time) wire.NodeState {
 // failures lists the segments that were given up on, and one for each other title that is in trouble.
 func (q *Queue) failures(now time.Time) (all []wire.FailedSegment) {
 	listed := map[media.TitleID]bool{}
-	list := func(file media.TitleID, key media.Key, reason string, retryIn time.Duration) {
+	list := func(file media.TitleID, key media.Key, reason string, retryIn time.Duration, mayPass bool) {
 		listed[file] = true
-		all = append(all, wire.FailedSegment{Key: key, Reason: reason, RetryIn: max(0, retryIn)})
+		all = append(all, wire.FailedSegment{Key: key, Reason: reason, RetryIn: max(0, retryIn), MayPass: mayPass})
 	}
 	for _, h := range q.holders { // a guest's wait may be for want of a route of its own
 		for _, l := range q.byID[h.id].leases {
 			if !l.waiting.IsZero() && now.Sub(l.waiting) >= sourcePatience && !listed[l.job.file()] {
-				list(l.job.file(), l.job.key, "its source does not answer", 0)
+				list(l.job.file(), l.job.key, "its source does not answer", 0, true)
 			}
 		}
 	}
@@ -78,11 +78,11 @@ func (q *Queue) failures(now time.Time) (all []wire.FailedSegment) {
 		t := q.troubles[id]
 		for _, key := range slices.SortedFunc(maps.Keys(t.failed), media.Key.Compare) {
 			if f := t.failed[key]; now.Before(f.until) {
-				list(id, key, f.answer.Failure, f.until.Sub(now))
+				list(id, key, f.answer.Failure, f.until.Sub(now), f.mayPass)
 			}
 		}
 		if !listed[id] && now.Sub(t.last.until) < soon {
-			list(id, t.last.answer.Key, t.last.answer.Failure, t.last.until.Sub(now))
+			list(id, t.last.answer.Key, t.last.answer.Failure, t.last.until.Sub(now), t.last.mayPass)
 		}
 	}
 	return all[:min(len(all), 1000)]

@@ -95,6 +95,8 @@ type FailedSegment struct {
 	Key     media.Key
 	Reason  string
 	RetryIn time.Duration
+	// MayPass says that the failure does not make its title a broken one, unless it lasts.
+	MayPass bool `cbor:",omitempty"`
 }
 
 // JobState is a segment that is queued or being encoded.

@@ -52,6 +52,8 @@ type Config struct {
 	Audit     *audit.Auditor
 	// Unavailable, if set, says why the node may take no work, or "" if it may.
 	Unavailable func() string
+	// Notice, if set, says what else an operator should know of the node, or "".
+	Notice func() string
 	// Host and Needed are set on a worker that is no member. Needed lists the encoders that the most popular titles
 	// need. A worker that has none of them takes no work, or admission would count slots that no viewer can use.
 	Host   string
@@ -222,6 +224,9 @@ func (w *Worker) report(now time.Time) *wire.Report {
 		r.Fault = "it lacks the encoder that the titles need: " + cmp.Or(w.builds.problem, strings.Join(w.Needed(), ", "))
 	default:
 		r.Notice = w.builds.problem
+		if w.Notice != nil {
+			r.Notice = cmp.Or(r.Notice, w.Notice())
+		}
 		if w.Unavailable != nil {
 			r.Fault = w.Unavailable()
 		}

@@ -239,6 +239,7 @@ func TestStatedSizeSetsNoAllocation(t *testing.T) {
 func TestMissingFileAndMissingFolder(t *testing.T) {
 	p, l := newPath(t), newLibrary(t)
 	record := examine(t, p.name)
+	requireContent(t, open(t, l, record)) // so this folder is known to have held it
 	require.NoError(t, os.Remove(p.name))
 	_, err := readAll(open(t, l, record))
 	require.ErrorIs(t, err, encode.ErrSource)

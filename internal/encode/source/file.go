@@ -6,7 +6,6 @@ import (
 	"io"
 	"io/fs"
 	"os"
-	"path/filepath"
 	"slices"
 	"strconv"
 	"syscall"
@@ -25,10 +24,11 @@ func openFile(path string) (File, error) { return os.OpenFile(path, os.O_RDONLY|
 
 // file is the store at a path.
 type file struct {
-	path   string
-	open   func(string) (File, error)
-	mounts *mounts
-	within Prefixes
+	path     string
+	open     func(string) (File, error)
+	mounts   *mounts
+	within   Prefixes
+	sighting *sighting // or nil, in an import
 }
 
 func (f file) read(ctx context.Context, offset, count int64, silence time.Duration) (piece, error) {
@@ -37,6 +37,9 @@ func (f file) read(ctx context.Context, offset, count int64, silence time.Durati
 	}
 	return onMount(ctx, f.mounts, f.path, silence*time.Duration(max(1, blocksIn(count))), func() (piece, error) {
 		p, err := f.readNow(offset, count)
+		if err == nil && f.sighting != nil {
+			f.sighting.renew()
+		}
 		return p, f.blame(err)
 	})
 }
@@ -65,7 +68,7 @@ func (f file) readNow(offset, count int64) (piece, error) {
 
 var (
 	errIrregular = errors.New("not a regular file")
-	errVacant    = errors.New("its folder is missing or unused, as when a share is not mounted")
+	errVacant    = errors.New("its folder is missing or never had it, as when a share is not mounted")
 )
 
 func versionOf(f File) (version, error) {
@@ -78,11 +81,11 @@ func versionOf(f File) (version, error) {
 	}
 	// A program can set the modification time back, but not the time of the last change.
 	changed := changeTime(info)
-	v := version{size: info.Size(), stamp: "modified " + info.ModTime().UTC().Format(time.RFC3339Nano)}
+	v := version{size: info.Size(), stamp: beforeTime + info.ModTime().UTC().Format(time.RFC3339Nano)}
 	v.validator = v.stamp + strconv.FormatInt(changed.UnixNano(), 10)
 	tick := 20 * time.Millisecond
 	if changed.Nanosecond() == 0 {
-		tick = 2 * time.Second // as on FAT
+		tick = coarsestTick // as on FAT
 	}
 	if time.Since(changed).Abs() < tick {
 		v.young = tick
@@ -90,6 +93,7 @@ func versionOf(f File) (version, error) {
 	return v, nil
 }
 
+// lastingErrors are not waited out, so that an import refuses their files at once.
 var lastingErrors = []error{
 	errIrregular, ErrOutside, syscall.ENOENT, syscall.EACCES, syscall.EPERM, syscall.ENOTDIR, syscall.ELOOP,
 	syscall.ENAMETOOLONG, syscall.ENXIO, syscall.EINVAL,
@@ -103,21 +107,10 @@ func (f file) blame(err error) error {
 	switch {
 	case err == nil:
 		return nil
-	case errors.Is(err, syscall.ENOENT) && vacant(filepath.Dir(f.path)):
+	case errors.Is(err, syscall.ENOENT) && f.lostItsFolder():
 		return passing("%w: %w", err, errVacant)
 	case slices.Contains(lastingErrors, err):
 		return lasting("%w", err)
 	}
 	return brief("%w", err)
-}
-
-// vacant reports whether a folder is missing, or is as a mount point is: it has never had anything in it.
-func vacant(folder string) bool {
-	opened, err := os.Open(folder)
-	if err != nil {
-		return errors.Is(err, fs.ErrNotExist)
-	}
-	defer opened.Close()
-	_, err = opened.Readdirnames(1)
-	return errors.Is(err, io.EOF) && unchangedSinceMade(folder)
 }

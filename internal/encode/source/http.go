@@ -77,24 +77,6 @@ func (r remote) read(ctx context.Context, offset, count int64, silence time.Dura
 	return p, err
 }
 
-// proven is a store that has served its file in ranges before, so that a misfit, a ban or a bad certificate may pass.
-type proven struct{ store }
-
-func (s proven) read(ctx context.Context, offset, count int64, silence time.Duration) (piece, error) {
-	p, err := s.store.read(ctx, offset, count, silence)
-	switch {
-	case errors.Is(err, errMisfit):
-		return piece{}, brief("%v", err)
-	case Forbidden(err), badCertificate(err):
-		return piece{}, unauthorized("%v", err)
-	case p.page:
-		return piece{}, brief("the server sent a web page in place of the file")
-	}
-	return p, err
-}
-
-func badCertificate(err error) bool { return errors.As(err, new(*tls.CertificateVerificationError)) }
-
 // Forbidden reports whether a store has refused access, which says nothing of the file. A policy, a KMS key or a mode
 // that was changed by mistake is soon changed back. An object that was moved to cold storage gets a 403 too, but lasts.
 func Forbidden(err error) bool {
@@ -129,7 +111,7 @@ func (r remote) request(ctx context.Context, offset, count int64, silence time.D
 			r.client.CloseIdleConnections() // a firewall that forgot this one forgot them too, and each would cost a try
 		}
 		err = errors.Unwrap(err) // the wrapper quotes the URL, secrets and all
-		if badCertificate(err) {
+		if errors.As(err, new(*tls.CertificateVerificationError)) {
 			return piece{}, lasting("%w", err)
 		}
 		return piece{}, brief("%v", err)

@@ -192,7 +192,7 @@ func (l *Library) findAgain(ctx context.Context, old *media.Source) (*foundFile,
 	if err != nil {
 		return nil, nil, err
 	}
-	f, err := findIn(ctx, proven{k.store}, old.Location, old.Within)
+	f, err := findIn(ctx, proven{k.store, k.size}, old.Location, old.Within)
 	if err != nil {
 		return nil, nil, err
 	}

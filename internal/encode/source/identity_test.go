@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/hex"
+	"fmt"
 	"io"
 	"net/http"
 	"os"
@@ -158,11 +159,14 @@ func TestOtherSizeIsNeverRead(t *testing.T) {
 	eachPlace(t, func(t *testing.T, newPlace func(testing.TB) place) {
 		p := newPlace(t)
 		record := examine(t, p.location())
-		for _, data := range [][]byte{nil, content[:mib], append(bytes.Clone(content), 0)} {
+		for _, data := range [][]byte{content[:mib/8], content[:mib], append(bytes.Clone(content), 0)} {
 			p.put(data)
 			_, err := open(t, newLibrary(t), record).ReadAt(make([]byte, 1), 3*mib)
 			requireChanged(t, err)
 		}
+		p.put(nil) // which from a server may be a notice
+		_, err := open(t, newLibrary(t), record).ReadAt(make([]byte, 1), 3*mib)
+		require.ErrorContains(t, err, fmt.Sprint(len(content)))
 	})
 }
 

@@ -40,9 +40,13 @@ func (l *Library) newKnown(record media.Source) (k *knownSource, err error) {
 		return nil, err
 	}
 	k.store, err = l.storeAt(record.Location, record.Within)
-	if o, ok := k.store.(object); ok {
-		o.version, o.imported = record.Version, k.fingerprint
-		k.store = o
+	switch at := k.store.(type) {
+	case object:
+		at.version, at.imported = record.Version, k.fingerprint
+		k.store = at
+	case file:
+		at.sighting = newSighting(k.fingerprint)
+		k.store = at
 	}
 	return k, err
 }
@@ -59,7 +63,7 @@ func (k *knownSource) state() State {
 
 // fetch reads some blocks in a row from the store. They have yet to be checked against their hashes.
 func (k *knownSource) fetch(ctx context.Context, first, count int64) (piece, error) {
-	p, err := fetch(ctx, proven{k.store}, first*blockSize, count*blockSize)
+	p, err := fetch(ctx, proven{k.store, k.size}, first*blockSize, count*blockSize)
 	if err != nil {
 		return piece{}, err
 	}

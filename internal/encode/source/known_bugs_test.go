@@ -3,8 +3,6 @@ package source_test
 import (
 	"net/http"
 	"os"
-	"path/filepath"
-	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -15,28 +13,17 @@ import (
 	"github.com/wick-cluster/wick/internal/known"
 )
 
-func TestAShortNoticeInPlainTextBreaksNoTitle(t *testing.T) {
-	t.Parallel()
-	server := newServer(t)
-	record := examine(t, server.url)
-	server.intercept(func(w http.ResponseWriter, r *http.Request) bool {
-		http.ServeContent(w, r, "notice.txt", time.Time{}, strings.NewReader("Back soon"))
-		return true
-	})
-	_, err := readAll(open(t, newLibrary(t), record))
-	require.Error(t, err)
-	known.Bug(t, "and has 9", func(t require.TestingT) { require.NotErrorIs(t, err, encode.ErrSource) })
-}
-
-func TestAShareThatDropsOffAUsedMountPointBreaksNoTitle(t *testing.T) {
+func TestAShareThatDropsOffAMountPointThatWasJustUsedBreaksNoTitle(t *testing.T) {
 	t.Parallel()
 	p := newPath(t)
-	record, mountPoint := examine(t, p.name), filepath.Dir(p.name)
-	require.NoError(t, os.Rename(mountPoint, filepath.Join(t.TempDir(), "share")))
-	require.NoError(t, os.MkdirAll(filepath.Join(mountPoint, "from before the mount"), 0o700))
+	mountPoint := t.TempDir()
+	require.NoError(t, os.Chtimes(p.name, time.Time{}, time.Now().Add(time.Minute)))
+	record := examine(t, p.name)
+	require.NoError(t, os.Chtimes(mountPoint, time.Time{}, time.Now().Add(time.Hour)))
+	dropShare(t, p.name, mountPoint)
 	_, err := readAll(open(t, newLibrary(t), record))
 	require.Error(t, err)
-	known.Bug(t, "no such file", func(t require.TestingT) { require.NotErrorIs(t, err, encode.ErrSource) })
+	known.Bug(t, "bad source", func(t require.TestingT) { require.NotErrorIs(t, err, encode.ErrSource) })
 }
 
 func TestAnOverwrittenMasterPlaysOnFromItsGenerationAtGoogle(t *testing.T) {

@@ -65,7 +65,7 @@ func (l *Library) storeAt(location string, within Prefixes) (store, error) {
 		if !filepath.IsAbs(location) {
 			return nil, lasting("the path is not absolute")
 		}
-		return file{location, l.config.OpenFile, l.mounts, within}, nil
+		return file{path: location, open: l.config.OpenFile, mounts: l.mounts, within: within}, nil
 	}
 	if strings.HasPrefix(location, bucket.Scheme) {
 		o, err := l.objectAt(location)

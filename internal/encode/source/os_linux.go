@@ -14,13 +14,20 @@ func changeTime(info fs.FileInfo) time.Time {
 	return time.Unix(info.Sys().(*syscall.Stat_t).Ctim.Unix())
 }
 
-func unchangedSinceMade(path string) bool {
+// birthTime is zero on a filesystem that keeps none.
+func birthTime(path string) time.Time {
 	var stat unix.Statx_t
-	err := unix.Statx(unix.AT_FDCWD, path, 0, unix.STATX_BTIME|unix.STATX_MTIME, &stat)
+	err := unix.Statx(unix.AT_FDCWD, path, 0, unix.STATX_BTIME, &stat)
 	if err != nil || stat.Mask&unix.STATX_BTIME == 0 {
-		return false
+		return time.Time{}
 	}
-	return stat.Mtime == stat.Btime || stat.Mtime.Sec < stat.Btime.Sec
+	return time.Unix(stat.Btime.Sec, int64(stat.Btime.Nsec))
+}
+
+func bootTime() time.Time {
+	var system unix.Sysinfo_t
+	_ = unix.Sysinfo(&system) // it fails only for a bad pointer
+	return time.Now().Add(-time.Duration(system.Uptime) * time.Second)
 }
 
 // mountPoints asks the kernel's table, which answers even for a mount that hangs.

@@ -11,4 +11,6 @@ func changeTime(info fs.FileInfo) time.Time { return info.ModTime() }
 
 func mountPoints() []string { return nil }
 
-func unchangedSinceMade(string) bool { return true }
+func birthTime(string) time.Time { return time.Time{} }
+
+func bootTime() time.Time { return time.Time{} }

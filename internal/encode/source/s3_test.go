@@ -183,9 +183,9 @@ func TestBucketsReasonIsGiven(t *testing.T) {
 		code, shown string
 		kind        error
 	}{
-		{403, "InvalidObjectState", "403 Forbidden: InvalidObjectState: its words", encode.ErrSource},
+		{403, "InvalidObjectState", "403 Forbidden: InvalidObjectState: its words", encode.ErrSourceUnavailable},
 		{403, "AccessDenied", "AccessDenied", encode.ErrSourceUnavailable},
-		{301, "PermanentRedirect", "PermanentRedirect: its words (the bucket is in eu-west-1)", encode.ErrSource},
+		{301, "PermanentRedirect", "PermanentRedirect: its words (the bucket is in eu-west-1)", encode.ErrSourceUnavailable},
 		{400, "ExpiredToken", "keys for S3 fail: the server answered 400 Bad Request: ExpiredToken", encode.ErrSourceUnavailable},
 		{403, "InvalidAccessKeyId", "InvalidAccessKeyId", encode.ErrSourceUnavailable},
 	} {

@@ -43,7 +43,7 @@ func (s *Source) Sidecar(place SidecarLocation, most int64) (Text, error) {
 	}
 	// A title's import has read the file, so a ban may pass. Its earlier versions may never have been allowed.
 	if s.pass == nil && place.Version == "" {
-		at = proven{at}
+		at = proven{store: at}
 	}
 	p, err := fetch(s.ctx, at, 0, most)
 	t := Text{Data: p.data, Size: p.size}

@@ -14,6 +14,7 @@ import (
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/cluster/peer"
+	"github.com/wick-cluster/wick/internal/cluster/rendezvous"
 )
 
 // A digest has one hash for each extent, since it must fit in the ledger. To hold a single block to it takes the
@@ -175,7 +176,7 @@ func (s sumsSearch) endsAt(sums []uint64) bool {
 }
 
 func (l *Library) askOthersForSums(s sumsSearch) []uint64 {
-	sums, _ := askAround(l.ctx, l.others(), func(ctx context.Context, node member.ID) (sums []uint64, ok bool) {
+	sums, _ := rendezvous.AskAround(l.ctx, l.others(), func(ctx context.Context, node member.ID) (sums []uint64, ok bool) {
 		ctx, cancel := context.WithTimeout(ctx, l.peerPatience())
 		defer cancel()
 		err := l.config.Nodes.Net.Call(ctx, node, askSumsPath, s.Run, &sums)

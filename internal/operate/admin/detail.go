@@ -154,13 +154,20 @@ func (h *titleHandler) health(ctx context.Context, title *media.Title, short int
 		return &api.Health{State: api.HealthUnknown, Reason: err.Error()}
 	}
 	var flaws []string
+	var passing *api.Health
 	for _, name := range title.Names() {
-		if troubles[name] != "" {
-			return &api.Health{State: api.Broken, Reason: troubles[name]}
+		switch trouble := troubles[name]; trouble.State {
+		case api.Broken:
+			return &trouble
+		case api.Degraded:
+			passing = &trouble
 		}
 		if flaw := renew.Flaws(h.Ledger, name); flaw != "" && !slices.Contains(flaws, flaw) {
 			flaws = append(flaws, flaw)
 		}
+	}
+	if passing != nil {
+		return passing
 	}
 	if short > 0 {
 		return &api.Health{State: api.Degraded, Reason: fmt.Sprintf("%d of its segments lack a second live copy", short)}
@@ -168,20 +175,25 @@ func (h *titleHandler) health(ctx context.Context, title *media.Title, short int
 	return &api.Health{State: api.Healthy, Reason: strings.Join(flaws, "; ")}
 }
 
-// troubles says of each track whose segments can't be made why that is, by its name.
-func (h *titleHandler) troubles(ctx context.Context) (map[media.TitleID]string, error) {
+// troubles says of each track whose segments can't be made why that is, by its name. One whose failure may pass is
+// only degraded.
+func (h *titleHandler) troubles(ctx context.Context) (map[media.TitleID]api.Health, error) {
 	ctx, cancel := context.WithTimeout(ctx, overviewTimeout)
 	defer cancel()
 	overview, err := h.Coordinator.Overview(ctx)
 	if err != nil {
 		return nil, refusal(http.StatusServiceUnavailable, "the coordinator does not answer: %v", err)
 	}
-	troubles := map[media.TitleID]string{}
+	troubles := map[media.TitleID]api.Health{}
 	for _, f := range slices.Backward(overview.Failures) {
-		troubles[f.Key.Title] = f.Reason
+		if !f.MayPass {
+			troubles[f.Key.Title] = api.Health{State: api.Broken, Reason: f.Reason}
+		} else if troubles[f.Key.Title].State != api.Broken {
+			troubles[f.Key.Title] = api.Health{State: api.Degraded, Reason: f.Reason}
+		}
 	}
 	for _, f := range renew.Broken(h.Ledger) {
-		troubles[f.Title] = f.Reason
+		troubles[f.Title] = api.Health{State: api.Broken, Reason: f.Reason}
 	}
 	return troubles, nil
 }
@@ -196,10 +208,10 @@ func (h *titleHandler) brokenTitles(ctx context.Context) (api.TitlePage, error) 
 		if err != nil {
 			return page, err
 		}
-		if exists && !listed[title.ID] {
+		if exists && !listed[title.ID] && troubles[name].State == api.Broken {
 			listed[title.ID] = true
 			described := describe(title)
-			described.Health = &api.Health{State: api.Broken, Reason: troubles[name]}
+			described.Health = new(troubles[name])
 			page.Titles = append(page.Titles, described)
 		}
 	}

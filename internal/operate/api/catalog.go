@@ -104,7 +104,7 @@ type Track struct {
 
 // Health says whether a title is known to be in trouble.
 type Health struct {
-	// A degraded title lacks a second copy of some segments, and a broken one has segments that can't be made.
+	// A degraded title lacks a second copy of some segments, or has a failure that may pass. A broken one has segments that can't be made.
 	State  string `json:"state" enum:"ok,degraded,broken,unknown"`
 	Reason string `json:"reason,omitempty"` // with ok, any gaps in the audio that the import missed
 }
@@ -112,7 +112,7 @@ type Health struct {
 // The states of Health.
 const (
 	Healthy       = "ok"
-	Degraded      = "degraded" // some saved segments are short of a copy
+	Degraded      = "degraded" // some saved segments are short of a copy, or its source has begun to fail
 	Broken        = "broken"   // segments can't be made
 	HealthUnknown = "unknown"
 )

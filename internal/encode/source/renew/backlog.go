@@ -130,8 +130,8 @@ func (r *Renewer) do(ctx context.Context, chores *backlog, c chore) {
 	switch {
 	case err == nil:
 		chores.remove(c.id)
-	case errors.Is(err, encode.ErrSource):
-		offer(r.faults, Fault{Title: c.id, Reason: err.Error()})
+	case errors.Is(err, encode.ErrSource), errors.Is(err, encode.ErrSourceUnavailable):
+		r.failed(c.id, nil, err)
 	default:
 		r.cfg.Log.Debug("can't read a source for its digest", "title", c.id, "error", err)
 	}

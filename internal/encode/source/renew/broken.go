@@ -2,7 +2,6 @@ package renew
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"strings"
 	"sync"
@@ -44,6 +43,8 @@ type Fault struct {
 	Reason  string        `cbor:"1,keyasint"`
 	Node    member.ID     `cbor:"2,keyasint"`           // that met it
 	Segment *media.Key    `cbor:"3,keyasint,omitempty"` // that failed, if one did
+	// Lasted says that nothing but its duration speaks against the source, which so need not be read whole again.
+	Lasted bool `cbor:"4,keyasint,omitempty"`
 }
 
 // Broken lists the faults that are not known to be mended, in order of title. It leaves out those of
@@ -75,10 +76,13 @@ func (r *Renewer) faultOf(id media.TitleID) (f Fault) {
 
 // settingOf is the stored form of a fault that this node has met.
 func (r *Renewer) settingOf(f Fault) ledger.Setting {
-	f.Node, f.Reason = r.cfg.Nodes.Net.Self(), fmt.Sprintf("%.500s", strings.ToValidUTF8(f.Reason, "?"))
+	f.Node, f.Reason = r.cfg.Nodes.Net.Self(), clipped(f.Reason)
 	value, _ := cbor.Marshal(f) // it is plain data
 	return ledger.Setting{Name: brokenPrefix + string(f.Title), Value: value}
 }
+
+// clipped makes a reason fit to be stored and sent.
+func clipped(reason string) string { return fmt.Sprintf("%.500s", strings.ToValidUTF8(reason, "?")) }
 
 func faultsIn(l *ledger.Ledger) (faults []Fault) {
 	for _, s := range l.Settings(brokenPrefix) {
@@ -89,26 +93,6 @@ func faultsIn(l *ledger.Ledger) (faults []Fault) {
 		faults = append(faults, f)
 	}
 	return faults
-}
-
-// Watch gives an encoder whose sources' lasting faults are recorded.
-func (r *Renewer) Watch(e encode.Encoder) encode.Encoder { return watched{e, r} }
-
-type watched struct {
-	encode.Encoder
-	r *Renewer
-}
-
-func (w watched) Prepare(p encode.Part, done func([]byte, error)) encode.Task {
-	if p.Plan.Source == nil {
-		return w.Encoder.Prepare(p, done)
-	}
-	return w.Encoder.Prepare(p, func(output []byte, err error) {
-		if errors.Is(err, encode.ErrSource) {
-			offer(w.r.faults, Fault{Title: p.Key.Title, Reason: err.Error(), Segment: &p.Key})
-		}
-		done(output, err)
-	})
 }
 
 // markBroken keeps each title's first fault, of this one and those that wait. If that fails, the title's next
@@ -170,7 +154,9 @@ func (r *Renewer) watchBroken(ctx context.Context) {
 				v = &vigil{place: place, since: time.Now()}
 			}
 			vigils[f.Title] = v
-			if v.busy || busy == checksAtOnce || time.Now().Before(v.due) {
+			awaited := f.Lasted && r.isPinned(f.Title)
+			resting := time.Now().Before(v.due) && !awaited
+			if v.busy || busy == checksAtOnce || resting {
 				continue
 			}
 			v.busy, busy = true, busy+1
@@ -213,6 +199,9 @@ func (r *Renewer) check(ctx context.Context, f Fault) {
 }
 
 func (r *Renewer) proveMended(ctx context.Context, f Fault) error {
+	if f.Lasted {
+		return r.retryHere(ctx, retry{Title: f.Title, Segment: f.Segment})
+	}
 	title, err := r.title(f.Title)
 	if err != nil {
 		return err
@@ -238,4 +227,14 @@ func (r *Renewer) proveMended(ctx context.Context, f Fault) error {
 func (r *Renewer) isCurrent(name media.TitleID) bool {
 	revision, listed, _ := r.cfg.Ledger.RevisionWith(name) // a failed read counts as no
 	return listed && !revision.IsRetired()
+}
+
+// isPinned reports whether an operator has asked to warm a track's title, and so may wait to hear that it is mended.
+func (r *Renewer) isPinned(name media.TitleID) bool {
+	revision, listed, _ := r.cfg.Ledger.RevisionWith(name) // a failed read counts as no
+	if !listed {
+		return false
+	}
+	_, pinned := r.cfg.Ledger.Setting(ledger.WarmPrefix + string(revision.ID))
+	return pinned
 }

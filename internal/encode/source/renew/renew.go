@@ -1,8 +1,8 @@
 // Package renew looks after the ledger's records of sources.
 //
 // It gives a digest to each source that an earlier release imported without one (digest.go, backlog.go, audit.go),
-// records which titles are broken until they are found mended (broken.go), and drops the hashes of sources
-// that no title has any more (prune.go).
+// times their failures (watch.go, failing.go), records which titles are broken until they are found mended
+// (broken.go), and drops the hashes of sources that no title has any more (prune.go).
 package renew
 
 import (
@@ -53,13 +53,16 @@ type Renewer struct {
 	readings singleflight.Group // by title
 	turns    chan struct{}      // of readings that viewers wait for
 	refuted  *lru.Cache[version, refutation]
+
+	failing failing
 }
 
 // New returns a Renewer, which can be given to a library at once.
 func New() *Renewer {
 	r := &Renewer{
 		faults: make(chan Fault, remembered), flaws: make(chan Fault, remembered),
-		turns: make(chan struct{}, askedAtOnce),
+		turns:   make(chan struct{}, askedAtOnce),
+		failing: failing{all: map[media.TitleID]*failure{}, notices: map[media.TitleID]string{}},
 	}
 	r.ctx, r.stop = context.WithCancel(context.Background())
 	r.refuted, _ = lru.New[version, refutation](remembered) // the size is valid
@@ -69,6 +72,7 @@ func New() *Renewer {
 // Wire completes the Renewer, before the library's first read, and answers other nodes' calls.
 func (r *Renewer) Wire(cfg Config) {
 	r.cfg = cfg
+	peer.HandleCall(cfg.Nodes.Net, retryPath, r.retryForPeer)
 	peer.HandleCall(cfg.Nodes.Net, digestPath, func(ctx context.Context, _ member.ID, id media.TitleID) (verdict, error) {
 		return r.digestForViewer(ctx, id)
 	})
@@ -89,6 +93,7 @@ func (r *Renewer) Run(ctx context.Context) {
 	defer r.stop()
 	running.Go(func() { each(ctx, r.faults, func(f Fault) { r.markBroken(ctx, f) }) })
 	running.Go(func() { each(ctx, r.flaws, func(f Fault) { r.markFlawed(ctx, f) }) })
+	running.Go(func() { r.keepRetrying(ctx) })
 	running.Go(func() { r.keepAuditing(ctx) })
 	running.Go(func() { r.watchBroken(ctx) })
 	running.Go(func() { r.keepPruning(ctx) })

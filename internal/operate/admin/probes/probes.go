@@ -31,6 +31,9 @@ const (
 	glancePath    = "/v5/import/glance"
 	sidecarsPath  = "/v4/import/sidecars"
 
+	// glanceWithin is ample for a node that reaches a file to say so.
+	glanceWithin = 5 * time.Second
+
 	// rememberedBytes bounds a node's memory of plans, and overhead is what one takes besides its recipe.
 	rememberedBytes = 128 << 20
 	overhead        = 2 << 10
@@ -64,7 +67,8 @@ type Config struct {
 }
 
 // Pool reads sources on whichever node each belongs to. Where that node fails, for any reason, it
-// tries this one, whose answer stands: the other may lack a mount, an encoder or the new program.
+// tries this one: the other may lack a mount, an encoder or the new program. That answer stands, unless this node
+// can't reach a file that another can.
 type Pool struct {
 	cfg Config
 	// turns has room for twice the width, so that a library holds up neither another import nor a title that a viewer wants.
@@ -141,10 +145,40 @@ func (p *Pool) Width() int { return p.cfg.Width }
 // Reader is the node to which a location belongs.
 func (p *Pool) Reader(location string) member.ID { return p.cfg.Nodes.Owner(source.Redact(location)) }
 
+// ask has some node do work on the file at a location. A file that any node reaches is never blamed for those that don't.
+func ask[Request, Reply any](ctx context.Context, p *Pool, location, path string, req Request, here func(context.Context, Request) (Reply, error)) (Reply, error) {
+	nodes := p.cfg.Nodes
+	reply, err := rendezvous.Ask(ctx, nodes, source.Redact(location), path, req, here)
+	if !source.Unreachable(err) {
+		return reply, err
+	}
+	reader := p.otherReader(ctx, location)
+	if reader == member.None || p.cfg.Library.Glance(ctx, location, nil) == nil {
+		return reply, err
+	}
+	var theirs Reply
+	if failure := nodes.Call(ctx, reader, path, req, &theirs); failure != nil {
+		// Neither is wrapped, since the first is no fault of the source, and the kind of the second is unknown.
+		return reply, fmt.Errorf("%s can't read it (%v), and %s says: %v", nodes.Net.Self(), err, reader, failure)
+	}
+	return theirs, nil
+}
+
+// otherReader finds another node that reaches a file, if there is one.
+func (p *Pool) otherReader(ctx context.Context, location string) member.ID {
+	ctx, cancel := context.WithTimeout(ctx, glanceWithin)
+	defer cancel()
+	req := glanceRequest{Location: location, Confined: source.Confinement(ctx)}
+	_, reader := rendezvous.AskAround(ctx, p.cfg.Nodes.Substitutes(), func(ctx context.Context, node member.ID) (none struct{}, reached bool) {
+		return none, p.cfg.Nodes.Call(ctx, node, glancePath, req, &none) == nil
+	})
+	return reader
+}
+
 // Glance is the library's.
 func (p *Pool) Glance(ctx context.Context, location string, like *media.Source) error {
 	req := glanceRequest{location, like, source.Confinement(ctx)}
-	_, err := rendezvous.Ask(ctx, p.cfg.Nodes, source.Redact(location), glancePath, req, p.glanceHere)
+	_, err := ask(ctx, p, location, glancePath, req, p.glanceHere)
 	return err
 }
 
@@ -155,20 +189,20 @@ func (p *Pool) glanceHere(ctx context.Context, req glanceRequest) (struct{}, err
 // ProbeWith plans a title for this node's build.
 func (p *Pool) ProbeWith(ctx context.Context, location string, options recipe.Options) (media.Plan, []string, error) {
 	req := probeRequest{location, p.build(ctx), source.Confinement(ctx), options}
-	found, err := rendezvous.Ask(ctx, p.cfg.Nodes, source.Redact(location), probePath, req, p.probeHere)
+	found, err := ask(ctx, p, location, probePath, req, p.probeHere)
 	return found.Plan, found.Notes, err
 }
 
 // Recognize is the library's.
 func (p *Pool) Recognize(ctx context.Context, old *media.Source, location string, replacing bool) (source.Recognition, error) {
 	req := recognizeRequest{location, *old, source.Confinement(ctx), replacing}
-	return rendezvous.Ask(ctx, p.cfg.Nodes, source.Redact(location), recognizePath, req, p.recognizeHere)
+	return ask(ctx, p, location, recognizePath, req, p.recognizeHere)
 }
 
 // CheckSidecars is the prober's.
 func (p *Pool) CheckSidecars(ctx context.Context, title *media.Title, probed *media.Plan) error {
 	req := sidecarsRequest{title.ID, title.Plan, probed, source.Confinement(ctx)}
-	_, err := rendezvous.Ask(ctx, p.cfg.Nodes, source.Redact(title.Plan.Source.Location), sidecarsPath, req, p.checkSidecarsHere)
+	_, err := ask(ctx, p, title.Plan.Source.Location, sidecarsPath, req, p.checkSidecarsHere)
 	return err
 }
 

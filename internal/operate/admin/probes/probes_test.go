@@ -16,6 +16,7 @@ import (
 	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/cluster/peer/peertest"
 	"github.com/wick-cluster/wick/internal/cluster/rendezvous"
+	"github.com/wick-cluster/wick/internal/encode"
 	"github.com/wick-cluster/wick/internal/encode/recipe"
 	"github.com/wick-cluster/wick/internal/encode/source"
 	"github.com/wick-cluster/wick/internal/media"
@@ -28,6 +29,7 @@ type node struct {
 	encoder       atomic.Value
 	hangs, isDown atomic.Bool
 	refused       atomic.Bool // a sidecar
+	unmounted     atomic.Bool
 }
 
 type prober struct{ *node }
@@ -47,6 +49,9 @@ func (p prober) ProbeWith(ctx context.Context, location string, _ recipe.Options
 		<-ctx.Done()
 		return media.Plan{}, nil, ctx.Err()
 	}
+	if p.unmounted.Load() {
+		return media.Plan{}, nil, p.cfg.Library.Glance(ctx, location, nil)
+	}
 	p.probes.Add(1)
 	text, err := os.ReadFile(location)
 	if string(text) == "bad" {
@@ -64,7 +69,12 @@ type cluster []*node
 func newCluster(t *testing.T) cluster {
 	net, c := peertest.New(t, 3), cluster{{}, {}, {}}
 	for i, n := range c {
-		library := source.NewLibrary(source.Config{})
+		library := source.NewLibrary(source.Config{OpenFile: func(name string) (source.File, error) {
+			if n.unmounted.Load() {
+				name = filepath.Join("/nowhere", name)
+			}
+			return os.Open(name)
+		}})
 		t.Cleanup(func() { library.Close() })
 		n.encoder.Store("one")
 		n.Pool = New(Config{
@@ -201,4 +211,16 @@ func TestAnyNodeHearsWhatViewersOfAllHaveMissed(t *testing.T) {
 	c[2].Missed("second~2")
 	_, missed := c[0].Activity(t.Context())
 	require.ElementsMatch(t, []media.TitleID{"first", "second"}, missed)
+}
+
+func TestAnImportAtAMemberWithoutTheShareBlamesNoFile(t *testing.T) {
+	c, paths := newCluster(t), files(t, 30)
+	c[0].unmounted.Store(true)
+	c[0].importAll(t, paths)
+	_, _, err := c[0].ProbeWith(t.Context(), paths[0]+".missing", recipe.Options{})
+	require.ErrorIs(t, err, encode.ErrSource)
+
+	_, _, err = c[0].ProbeWith(t.Context(), write(t, paths[0], "bad"), recipe.Options{})
+	require.ErrorContains(t, err, "n1 can't read it")
+	require.NotErrorIs(t, err, encode.ErrSource)
 }

@@ -1,0 +1,79 @@
+package renew
+
+import (
+	"errors"
+	"sync"
+	"time"
+
+	"github.com/wick-cluster/wick/internal/encode"
+	"github.com/wick-cluster/wick/internal/encode/source"
+	"github.com/wick-cluster/wick/internal/media"
+)
+
+// hungAfter is far longer than a part takes that a viewer waits for.
+const hungAfter = 10 * time.Second
+
+// Watch gives an encoder whose failures are followed up.
+func (r *Renewer) Watch(e encode.Encoder) encode.Encoder { return watched{e, r} }
+
+type watched struct {
+	encode.Encoder
+	r *Renewer
+}
+
+func (w watched) Prepare(p encode.Part, done func([]byte, error)) encode.Task {
+	if p.Plan.Source == nil {
+		return w.Encoder.Prepare(p, done)
+	}
+	task := w.Encoder.Prepare(p, func(output []byte, err error) {
+		if err != nil {
+			w.r.failed(p.Key.Title, &p.Key, err)
+		}
+		done(output, err)
+	})
+	return &watchedTask{Task: task, r: w.r, key: p.Key}
+}
+
+// failed breaks a title at once for a fault in its source's bytes, and has any other failure timed.
+func (r *Renewer) failed(id media.TitleID, segment *media.Key, err error) {
+	if errors.Is(err, encode.ErrSource) && !source.Gone(err) {
+		offer(r.faults, Fault{Title: id, Reason: err.Error(), Segment: segment})
+		return
+	}
+	r.failing.add(retry{Title: id, Segment: segment})
+}
+
+// Unread says that this node failed to read a track's source for something other than a segment.
+func (r *Renewer) Unread(id media.TitleID) { r.failing.add(retry{Title: id}) }
+
+// watchedTask notices work that never fails because its viewers give up first.
+type watchedTask struct {
+	encode.Task
+	r   *Renewer
+	key media.Key
+
+	mu      sync.Mutex
+	running time.Time // since when it has run for a viewer, or zero
+}
+
+func (t *watchedTask) SetPace(pace encode.Pace) {
+	t.Task.SetPace(pace)
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if pace.Width == 0 || pace.Priority.Background() {
+		t.running = time.Time{}
+	} else if t.running.IsZero() {
+		t.running = time.Now()
+	}
+}
+
+func (t *watchedTask) Cancel() {
+	t.mu.Lock()
+	hung := !t.running.IsZero() && time.Since(t.running) >= hungAfter
+	t.mu.Unlock()
+	waiting := t.Progress().Waiting
+	t.Task.Cancel()
+	if hung || waiting {
+		t.r.failing.add(retry{Title: t.key.Title, Segment: &t.key, Hung: !waiting})
+	}
+}
