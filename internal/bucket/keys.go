@@ -24,7 +24,7 @@ const (
 	instance    = "instance"
 )
 
-// roleTimeout bounds each request for keys, during which every read of a bucket waits.
+// roleTimeout bounds each request for keys, during which every read of a bucket waits if it has none.
 const roleTimeout = 5 * time.Second
 
 // dialForRole opens the connections to the service that gives keys. Tests confine it to loopback.
@@ -43,7 +43,7 @@ func keysFromEnvironment() (*credentials.Credentials, error) {
 	return keys, nil
 }
 
-// keysOfRole gives keys that the library fetches at their first use, and again before they expire.
+// keysOfRole gives keys that are fetched at their first use, and again before they expire.
 func keysOfRole(role string) (*credentials.Credentials, error) {
 	transport := &http.Transport{DialContext: dialForRole, DisableKeepAlives: true}
 	provider := &credentials.IAM{Client: &http.Client{Transport: transport, Timeout: roleTimeout}}
@@ -64,7 +64,7 @@ func keysOfRole(role string) (*credentials.Credentials, error) {
 	if role != roleThatTheLibraryPicks() {
 		return nil, fmt.Errorf("%s=%s needs %s", roleVariable, role, needs)
 	}
-	return credentials.New(provider), nil
+	return credentials.New(&renewing{service: provider}), nil
 }
 
 // roleThatTheLibraryPicks follows credentials.IAM, which goes by the environment. It would ask the instance's

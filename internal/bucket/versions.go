@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"net/url"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/minio/minio-go/v7"
@@ -27,6 +28,41 @@ type Version struct {
 	ID         string `xml:"VersionId"`  // in Amazon's dialect
 	Generation string `xml:"Generation"` // in Google's
 	IsMarker   bool   `xml:"-"`
+}
+
+// generationPrefix begins the Name of a version in Google's dialect.
+const generationPrefix = "generation "
+
+// Name tells a version from its key's others, in either dialect. It is empty if the store keeps none.
+func (v Version) Name() string {
+	if v.ID == "" && v.Generation != "" {
+		return generationPrefix + v.Generation
+	}
+	return v.ID
+}
+
+// VersionIn gives the version that a reply came from.
+func VersionIn(header http.Header) Version {
+	return Version{ID: header.Get("X-Amz-Version-Id"), Generation: header.Get("X-Goog-Generation")}
+}
+
+// QueryFor gives the parameter that asks for the version with a Name.
+func QueryFor(name string) url.Values {
+	if generation, atGoogle := strings.CutPrefix(name, generationPrefix); atGoogle {
+		return url.Values{"generation": {generation}}
+	}
+	return url.Values{"versionId": {name}}
+}
+
+// VersionsOf lists those of one key that hold bytes, from the newest.
+func VersionsOf(ctx context.Context, client *minio.Client, name, key string) ([]Version, error) {
+	all, err := ListVersions(ctx, client, name, key, func() {})
+	all = slices.DeleteFunc(all, func(v Version) bool { return v.Key != key || v.IsMarker || v.Name() == "" })
+	// Generations are rising numbers. Amazon's versions have none, and come in this order.
+	slices.SortStableFunc(all, func(a, b Version) int {
+		return cmp.Or(cmp.Compare(len(b.Generation), len(a.Generation)), cmp.Compare(b.Generation, a.Generation))
+	})
+	return all, err
 }
 
 type versionsPage struct {

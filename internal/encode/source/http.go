@@ -14,6 +14,8 @@ import (
 	"regexp"
 	"strings"
 	"time"
+
+	"github.com/wick-cluster/wick/internal/bucket"
 )
 
 const (
@@ -262,7 +264,7 @@ func versionIn(header http.Header, size int64) version {
 	} else if modified == "" {
 		v.validator = "" // a weak tag may outlive an edit
 	}
-	if id := header.Get("X-Amz-Version-Id"); len(id) <= maxVersionID {
+	if id := bucket.VersionIn(header).Name(); len(id) <= maxVersionID {
 		v.id = id
 	}
 	if tag != "" {

@@ -115,7 +115,7 @@ func (o object) read(ctx context.Context, offset, count int64, silence time.Dura
 			return p, err
 		}
 	}
-	old, oldErr := o.get(ctx, url.Values{"versionId": {o.version}}, offset, count, silence)
+	old, oldErr := o.get(ctx, bucket.QueryFor(o.version), offset, count, silence)
 	gone := errors.Is(oldErr, encode.ErrSource)
 	o.superseded.Store(!gone)
 	switch {
@@ -142,7 +142,7 @@ func (o object) readUnversioned(ctx context.Context, offset, count int64, silenc
 	if o.imported.size == 0 || !gone {
 		return p, err
 	}
-	switch old, oldErr := o.get(ctx, url.Values{"versionId": {"null"}}, offset, count, silence); {
+	switch old, oldErr := o.get(ctx, bucket.QueryFor("null"), offset, count, silence); {
 	case oldErr == nil && isImported(old):
 		return old, nil
 	case p.id != "" && errors.Is(oldErr, encode.ErrSourceUnavailable):

@@ -113,22 +113,14 @@ func (o object) earlierVersions(ctx context.Context) (versions []string, _ error
 	if err != nil {
 		return nil, err
 	}
-	for found := range s3.ListObjectsIter(ctx, o.bucket, minio.ListObjectsOptions{Prefix: o.key, WithVersions: true, Recursive: true}) {
-		switch {
-		case minio.ToErrorResponse(found.Err).StatusCode == http.StatusNotImplemented:
-			return nil, nil
-		case found.Err != nil:
-			return nil, o.s3.blame(found.Err)
-		case len(versions) == maxEarlierVersions:
-			return versions, nil
-		case found.Key == o.key && !found.IsDeleteMarker: // SeaweedFS may call an earlier one the latest
-			versions = append(versions, found.VersionID)
-		}
+	all, err := bucket.VersionsOf(ctx, s3, o.bucket, o.key)
+	if minio.ToErrorResponse(err).StatusCode == http.StatusNotImplemented {
+		return nil, nil
 	}
-	if ctx.Err() != nil {
-		return nil, passing("list its versions: %w", ctx.Err())
+	for _, v := range all[:min(len(all), maxEarlierVersions)] { // the latest too, since SeaweedFS may call an earlier one so
+		versions = append(versions, v.Name())
 	}
-	return versions, nil
+	return versions, o.s3.blame(err)
 }
 
 // Await counts some work on the source as a wait for it, during which the task's slots go to other work.

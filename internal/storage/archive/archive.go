@@ -92,6 +92,20 @@ func Check(location string) error {
 	return err
 }
 
+// untilConnected keeps the first client, but no failure: a file of keys may be written after the node has started.
+func untilConnected(connect func() (*minio.Client, error)) func() (*minio.Client, error) {
+	var mu sync.Mutex
+	var client *minio.Client
+	return func() (_ *minio.Client, err error) {
+		mu.Lock()
+		defer mu.Unlock()
+		if client == nil {
+			client, err = connect()
+		}
+		return client, err
+	}
+}
+
 // New starts to answer other nodes.
 func New(cfg Config) *Archive {
 	if cfg.Location != "" {
@@ -102,7 +116,7 @@ func New(cfg Config) *Archive {
 		Name: "wick_archive_bytes_total", Help: "Bytes of segments written to the archive, and read from it.",
 	}, []string{"direction"})
 	a := &Archive{
-		cfg: cfg, log: cmp.Or(cfg.Log, slog.New(slog.DiscardHandler)), client: sync.OnceValues(cfg.Connect), uploads: loadUploads(cfg.Store),
+		cfg: cfg, log: cmp.Or(cfg.Log, slog.New(slog.DiscardHandler)), client: untilConnected(cfg.Connect), uploads: loadUploads(cfg.Store),
 		recalls: make(chan disk.Copy, maxRecalls), written: moved.WithLabelValues("written"), read: moved.WithLabelValues("read"),
 	}
 	if cfg.Location != "" {
