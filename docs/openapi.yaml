@@ -1143,7 +1143,7 @@ components:
       description: Says whether a title is known to be in trouble.
       required: [state]
       properties:
-        state: {type: string, enum: [ok, degraded, broken, unknown], description: 'A degraded title lacks a second copy of some segments, and a broken one has segments that can''t be made.'}
+        state: {type: string, enum: [ok, degraded, broken, unknown], description: 'A degraded title lacks a second copy of some segments, or has a failure that may pass. A broken one has segments that can''t be made.'}
         reason: {type: string, description: 'With ok, any gaps in the audio that the import missed.'}
     IDs:
       type: object

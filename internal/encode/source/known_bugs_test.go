@@ -23,3 +23,14 @@ func TestAShareThatDropsOffAMountPointThatWasJustUsedBreaksNoTitle(t *testing.T)
 	require.Error(t, err)
 	known.Bug(t, "bad source", func(t require.TestingT) { require.NotErrorIs(t, err, encode.ErrSource) })
 }
+
+func TestANoticeInPlaceOfASmallFileBreaksNoTitle(t *testing.T) {
+	t.Parallel()
+	server := newServer(t)
+	server.put([]byte("1\n00:00:01,000 --> 00:00:03,000\nHello\n"))
+	record := examine(t, server.url)
+	server.put([]byte("Back soon"))
+	_, err := readAll(open(t, newLibrary(t), record))
+	require.Error(t, err)
+	known.Bug(t, "bad source", func(t require.TestingT) { require.NotErrorIs(t, err, encode.ErrSource) })
+}
