@@ -158,8 +158,8 @@ func ask[Request, Reply any](ctx context.Context, p *Pool, location, path string
 	}
 	var theirs Reply
 	if failure := nodes.Call(ctx, reader, path, req, &theirs); failure != nil {
-		// Neither is wrapped, since the first is no fault of the source, and the kind of the second is unknown.
-		return reply, fmt.Errorf("%s can't read it (%v), and %s says: %v", nodes.Net.Self(), err, reader, failure)
+		// This node's error is not wrapped, since it would blame the source.
+		return reply, fmt.Errorf("%s can't read it (%s), and %s says: %w", nodes.Net.Self(), err.Error(), reader, failure)
 	}
 	return theirs, nil
 }
