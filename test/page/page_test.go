@@ -164,3 +164,33 @@ func TestThePlayersLineTellsTheTruth(t *testing.T) {
 	c := rig.Up(t, rig.Options{Catalog: "id,duration\nfilm,600\n", BytesScale: 0.05})
 	rig.Browser(t, "line.js", c.Nodes[0].URL, c.Token)
 }
+
+func TestAnOutageThatOutlastsTheReadLease(t *testing.T) {
+	rig.Parallel(t)
+	c := rig.Up(t, rig.Options{})
+	c.Wick("lease", "5s")
+	others := c.Nodes[1:]
+	direct(t, map[string]func(){
+		"lose the majority": func() { rig.Kill(others...) },
+		"regain it":         func() { others[0].Start(); others[1].Start() },
+	}, "lease.js", c.Nodes[0].URL, c.Token)
+}
+
+func TestThePageShowsTheLiveRevisionAndNamesTheStagedOne(t *testing.T) {
+	rig.Parallel(t)
+	c := rig.Up(t, rig.Options{Catalog: "id,duration\nfilm,600\n", BytesScale: 0.05})
+	staged := c.WriteFile("staged.csv", "id,duration\nfilm,800\nunaired,60\n")
+	direct(t, map[string]func(){
+		"stage":   func() { c.Wick("catalog", "import", "--stage", staged) },
+		"promote": func() { c.Wick("catalog", "promote", "film") },
+	}, "staged.js", c.Nodes[0].URL, c.Token)
+}
+
+func TestThePagePlaysOnWhenItsSoundIsRemoved(t *testing.T) {
+	rig.Parallel(t)
+	c := rig.Up(t, rig.Options{Slots: 2, Catalog: "id,source\nfilm," + rig.Film(t) + "\n"})
+	direct(t, map[string]func(){"remove it": func() {
+		c.Wick("catalog", "track", "remove", "film", "audio2")
+		c.Wick("catalog", "delete", "film", "--old-revisions", "--yes")
+	}}, "removal.js", c.Nodes[0].URL, c.Token)
+}

@@ -27,7 +27,11 @@ func (g *guard) authorize(r *http.Request) error {
 	}
 	needsLease := token != "" && !g.holdsClusterFile(r)
 	if needsLease && !g.MayAnswer(r.Context(), time.Now().Add(barrierTimeout)) {
-		return refusal(http.StatusServiceUnavailable, `%s is catching up or reaches no majority, so it can't check tokens: "wick status --cluster FILE" shows what it knows`, g.Self)
+		why := "is catching up or reaches no majority"
+		if leader, _ := g.Consensus.Leader(); leader == member.None {
+			why = "reaches no majority" // the page looks for these words
+		}
+		return refusal(http.StatusServiceUnavailable, `%s %s, so it can't check tokens: "wick status --cluster FILE" shows what it knows`, g.Self, why)
 	}
 	err := g.checkToken(r)
 	isAnonymous := token == "" && !isOperator(r)

@@ -3,8 +3,8 @@
 /**
  * @typedef {{ playback: number, lookahead: number, prewarm: number }} ByClass
  * @typedef {{ id: string, name: string, revision: number, state: string, duration: number, segments: number,
- *   available_from?: string, available_until?: string }} Title
- * @typedef {Title & { segment_duration: number, staged?: boolean, saved: Record<string, string>,
+ *   available_from?: string, available_until?: string, staged?: boolean, live_revision?: number }} Title
+ * @typedef {Title & { segment_duration: number, saved: Record<string, string>,
  *   tracks: { id: string, rendition: string, kind: string, standby?: boolean }[],
  *   out_of_reach?: Record<string, number[]> }} SavedTitle
  * @typedef {{ rendition: string, index: number, class: string, node?: string }} Job
@@ -114,6 +114,12 @@ export const search = (words) => call(`search?stale=1&q=${encodeURIComponent(wor
 /** @type {(id: string, down: string[]) => Promise<SavedTitle>} */
 export const getTitle = (id, down) => call(`titles/${encodeURIComponent(id)}?stale=1&down=${down}`);
 
+/**
+ * The API's name for what viewers get of a title. Its plain id stands for the newest revision, which may be staged.
+ * @param {Title} title
+ */
+export const liveIdOf = (title) => (title.live_revision ? `${title.id}~${title.live_revision}` : title.id);
+
 /** @type {(id: string) => Promise<{ jobs: Job[] }>} */
 export const getJobs = (id) => call(`titles/${encodeURIComponent(id)}/jobs`);
 
@@ -134,12 +140,12 @@ export const sign = (id) =>
  * Runs a refresh again and again, while someone is signed in and can see the page.
  * @param {number} everyMs
  * @param {() => Promise<void>} refresh
- * @param {(reason: string) => void} failed
+ * @param {(reason: string, isRefusal: boolean) => void} failed
  */
 export async function poll(everyMs, refresh, failed) {
   for (;;) {
     const active = signedIn() && !document.hidden;
-    if (active) await refresh().catch((error) => failed(reasonOf(error)));
+    if (active) await refresh().catch((error) => failed(reasonOf(error), error instanceof Refusal));
     await new Promise((resolve) => setTimeout(resolve, active ? everyMs : 200));
   }
 }

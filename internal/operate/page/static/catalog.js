@@ -1,6 +1,7 @@
 // The list of titles. The node searches, so the page never holds more than a screenful or two.
 
-import { poll, reasonOf, search, signHere } from "./api.js";
+import { getTitle, liveIdOf, poll, reasonOf, search, signHere } from "./api.js";
+import { stateOf } from "./status.js";
 import { clock, count, find, make, say } from "./view.js";
 
 const TYPING_PAUSE_MS = 120;
@@ -58,10 +59,14 @@ async function showCatalog() {
     if (words !== field.value) return;
     say("matches", titles.length < matches ? `top ${titles.length} of ${count(matches)}` : `${matches} found`, false);
     if (shown === JSON.stringify(titles)) return;
+    const live = await Promise.all(
+      titles.map((title) => (title.live_revision ? getTitle(liveIdOf(title), []) : title)),
+    );
+    if (words !== field.value) return;
     shown = JSON.stringify(titles);
     const focused = list.querySelector("a:focus")?.getAttribute("data-id");
     posters.disconnect();
-    list.replaceChildren(...titles.map(row));
+    list.replaceChildren(...titles.map((title, place) => row(title, live[place])));
     for (const link of list.querySelectorAll("a")) if (link.dataset.id === focused) link.focus();
     markChosen(chosen);
   } catch (error) {
@@ -76,13 +81,18 @@ export function markChosen(id) {
   placeTabStop();
 }
 
-/** @param {import("./api.js").Title} title */
-function row(title) {
-  const details = make("small", "quiet", `${title.id} · ${clock(title.duration)}`);
-  if (title.state !== "available") details.append(" · ", make("span", "bad", title.state));
+/**
+ * @param {import("./api.js").Title} title
+ * @param {import("./api.js").Title} live the revision that viewers get
+ */
+function row(title, live = title) {
+  const state = stateOf(live);
+  const details = make("small", "quiet", `${title.id} · ${clock(live.duration)}`);
+  if (state !== "available") details.append(" · ", make("span", "bad", state));
+  if (title.live_revision) details.append(` · revision ${title.revision} is staged`);
   const poster = make("span", "poster");
-  poster.dataset.title = title.id;
-  if (title.state === "available") posters.observe(poster);
+  poster.dataset.title = liveIdOf(title);
+  if (state === "available") posters.observe(poster);
   const link = make("a", "", poster, make("bdi", "", title.name || title.id), details);
   link.href = `#${new URLSearchParams({ title: title.id })}`;
   link.dataset.id = title.id;

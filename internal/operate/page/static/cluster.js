@@ -35,8 +35,21 @@ async function refresh() {
   show(cluster);
 }
 
-/** @param {string} reason */
-function showStale(reason) {
+/**
+ * @param {string} reason
+ * @param {boolean} isRefusal
+ */
+function showStale(reason, isRefusal) {
+  const list = find("problems", HTMLUListElement);
+  list.classList.remove("known");
+  if (isRefusal && /^n\d+ reaches no majority/.test(reason)) {
+    // The node is alive, but without a read lease it tells a token nothing more.
+    const words = `The majority is lost: ${reason}`;
+    say("health", words, true);
+    if (list.textContent !== words) list.replaceChildren(make("li", "", words));
+    find("elsewhere", HTMLElement).replaceChildren();
+    return document.body.classList.add("stale");
+  }
   if (!last) return say("health", `No word from this node: ${reason}`, true);
   const { cluster, at } = last;
   say(
@@ -49,7 +62,8 @@ function showStale(reason) {
     .sort((a, b) => Number(b.up) - Number(a.up))
     .slice(0, 3)
     .map((node) => Object.assign(make("a", "", `Open ${node.id}`), { href: `${node.url}/${location.hash}` }));
-  if (!document.body.classList.contains("stale")) find("elsewhere", HTMLElement).replaceChildren(...links);
+  const elsewhere = find("elsewhere", HTMLElement);
+  if (!document.body.classList.contains("stale") || !elsewhere.hasChildNodes()) elsewhere.replaceChildren(...links);
   document.body.classList.add("stale");
 }
 
@@ -70,6 +84,7 @@ function show(cluster) {
   const problems = cluster.attention ?? [];
   say("health", headlineOf(cluster), problems.length > 0);
   const list = find("problems", HTMLUListElement);
+  list.classList.add("known");
   // Left alone, the text can be selected and copied.
   if (list.textContent !== problems.join("")) list.replaceChildren(...problems.map((words) => make("li", "", words)));
   say("served-by", `served by ${cluster.node}`);

@@ -3,7 +3,7 @@
 
 import { Refusal, reasonOf, sign, signedIn, wordsOf } from "./api.js";
 import { attach, RETRY_MS } from "./engine.js";
-import { qualities, videoNames, withoutTickets } from "./playlist.js";
+import { otherNames, qualities, videoNames, withoutTickets } from "./playlist.js";
 import { report, whyClosed } from "./status.js";
 import { useThumbnailsOf } from "./thumbnails.js";
 import { find, wait } from "./view.js";
@@ -22,6 +22,8 @@ let playback = new AbortController();
 let title = "";
 /** The names of the video to which the position belongs, by rendition. @type {Map<string, string>} */
 let playing = new Map();
+/** The names of all the tracks in the playlist. @type {string[]} */
+let offered = [];
 /** What the viewer was admitted to. A change of quality keeps it. @type {{ url: string, playlist: string } | undefined} */
 let admitted;
 /** The lines of the playlist to which the chosen tracks belong. */
@@ -61,6 +63,13 @@ export function play(id) {
 /** Where the picture is, or will be once it has loaded, in seconds. */
 export const position = () => (kept.loaded ? video.currentTime : kept.time);
 
+/**
+ * A rendition's size as the menu has it, which for a small source is less than its name says.
+ * @param {string} rendition
+ */
+export const sizeOf = (rendition) =>
+  [...quality.options].find(({ value }) => value === rendition && !quality.hidden)?.text.split(",")[0] ?? rendition;
+
 /** @param {number} time seconds */
 export function seek(time) {
   if (kept.loaded) {
@@ -73,13 +82,13 @@ export function seek(time) {
 
 /**
  * Ends a playback that the catalogue has overtaken, which would go on from its buffer and the browser's cache.
- * A revision that still has its video is no reason to, and neither is one that is only staged.
- * @param {import("./api.js").SavedTitle | undefined} now the title as it stands, if it exists
+ * A new revision that still has all of its tracks is no reason to.
+ * @param {import("./api.js").SavedTitle | undefined} now the live revision, if the title exists
  */
 export function keepUpWith(now) {
   report({ closed: whyClosed(now) });
-  const hasItsVideo = now?.staged || now?.tracks.some(({ id }) => [...playing.values()].includes(id));
-  const stillPlays = now?.state === "available" && hasItsVideo;
+  const hasItsTracks = offered.every((name) => now?.tracks.some(({ id }) => id === name));
+  const stillPlays = now?.state === "available" && hasItsTracks;
   if (opened && !stillPlays) {
     admitted = undefined;
     load();
@@ -167,6 +176,7 @@ function open(url, playlist) {
   if (isOther) kept.time = 0;
   if (isOther || listedChoices !== choices) forgetTracks();
   [playing, choices, opened] = [names, listedChoices, true];
+  offered = [...names.values(), ...otherNames(url, playlist)];
   const options = qualities(playlist).map(({ label, rendition }) => new Option(label, rendition));
   quality.replaceChildren(new Option("Auto", ""), ...options);
   quality.value = options.some(({ value }) => value === wanted) ? wanted : "";

@@ -21,6 +21,17 @@ export const withoutTickets = (text) => text.replace(/viewer\/(\w+\/index\.m3u8)
 /** @param {string} url of a media playlist or a segment */
 export const renditionOf = (url) => new URL(url).pathname.split("/").at(-2) ?? "";
 
+/** @param {URL} url of a media playlist */
+const folderOf = (url) => decodeURIComponent(/\/titles\/([^/]+)/.exec(url.pathname)?.[1] ?? "");
+
+/**
+ * The names of the tracks of sound and subtitles.
+ * @param {string} url where the multivariant playlist was found, after any redirect
+ * @param {string} playlist
+ */
+export const otherNames = (url, playlist) =>
+  Array.from(playlist.matchAll(/^#EXT-X-MEDIA:.*\bURI="([^"]+)"/gm), ([, uri = ""]) => folderOf(new URL(uri, url)));
+
 /**
  * The name of each rendition's track, which is the same for as long as its video is.
  * @param {string} url where the multivariant playlist was found, after any redirect
@@ -28,8 +39,6 @@ export const renditionOf = (url) => new URL(url).pathname.split("/").at(-2) ?? "
  */
 export function videoNames(url, playlist) {
   const variants = listed(playlist).map((variant) => new URL(variant, url));
-  const folderOf = (/** @type {URL} */ variant) =>
-    decodeURIComponent(/\/titles\/([^/]+)/.exec(variant.pathname)?.[1] ?? "");
   return new Map(variants.map((variant) => [renditionOf(variant.href), folderOf(variant)]));
 }
 

@@ -1,8 +1,9 @@
 // The map of a title's segments: a close view that follows the playhead, and the whole title.
 
-import { getJobs, getTitle, poll, Refusal } from "./api.js";
+import { getJobs, getTitle, liveIdOf, poll, Refusal } from "./api.js";
 import { nodesDown } from "./cluster.js";
-import { keepUpWith, position, seek } from "./player.js";
+import { keepUpWith, position, seek, sizeOf } from "./player.js";
+import { stateOf } from "./status.js";
 import { hideThumbnail, showThumbnail } from "./thumbnails.js";
 import { clear, clock, colour, count, find, say } from "./view.js";
 
@@ -22,6 +23,7 @@ const CELLS_BEHIND = 6;
 const near = find("near", HTMLCanvasElement);
 const whole = find("whole", HTMLCanvasElement);
 let id = "";
+let liveId = "";
 /** The title's ladder, highest first. @type {string[]} */
 let ladder = [];
 /** One row for each of its rungs. @type {State[][]} */
@@ -30,7 +32,7 @@ let secondsEach = 4;
 
 /** @param {string} chosen */
 export function mapTitle(chosen) {
-  id = chosen;
+  [id, liveId] = [chosen, chosen];
   rows = [];
   say("playing", id);
   say("title-state", "");
@@ -60,17 +62,20 @@ async function refresh() {
   const asked = id;
   if (!asked) return;
   // Jobs are read first, so that one which ends in between shows as saved and not as cold.
-  const { jobs } = await getJobs(asked).catch(() => ({ jobs: [] }));
-  const title = await getTitle(asked, nodesDown()).catch((error) => {
+  const { jobs } = await getJobs(liveId).catch(() => ({ jobs: [] }));
+  const newest = await getTitle(asked, nodesDown()).catch((error) => {
     if (error instanceof Refusal && error.status === 404) return error;
     throw error;
   });
   if (asked !== id) return;
-  if (title instanceof Refusal) {
+  if (newest instanceof Refusal) {
     mapTitle(id);
-    say("title-state", title.message, true);
+    say("title-state", newest.message, true);
     return keepUpWith(undefined);
   }
+  const title = newest.live_revision ? await getTitle(liveIdOf(newest), nodesDown()) : newest;
+  if (asked !== id) return;
+  liveId = liveIdOf(newest);
   keepUpWith(title);
 
   const rungs = title.tracks.filter((track) => track.kind === "video" && !track.standby);
@@ -89,12 +94,10 @@ async function refresh() {
   const tally = (/** @type {State[]} */ ...states) => count(all.filter((state) => states.includes(state)).length);
   const reach = all.includes("unreachable") ? `, ${tally("unreachable")} of them out of reach` : "";
   const busy = `${tally("encoding")} encoding · ${tally("queued")} queued`;
-  say("playing", title.name || title.id);
-  say(
-    "title-state",
-    `${title.revision > 1 ? `revision ${title.revision}, ` : ""}${title.state}`,
-    title.state !== "available",
-  );
+  say("playing", newest.name || newest.id);
+  const number = newest.revision > 1 ? `revision ${title.revision}, ` : "";
+  const staging = newest.live_revision ? `; ${newest.revision} is staged` : "";
+  say("title-state", `${number}${stateOf(title)}${staging}`, stateOf(title) !== "available");
   say("saved-share", `${tally("saved", "unreachable")} of ${count(all.length)} saved${reach} · ${busy}`, false);
   draw();
 }
@@ -142,7 +145,7 @@ function drawMap(canvas, gap) {
 
   pen.fillStyle = colour("quiet");
   if (canvas === whole) pen.fillText("all", 0, (height - AXIS_HEIGHT) / 2);
-  else for (const [line, name] of ladder.entries()) pen.fillText(name, 0, (line + 0.5) * rowHeight);
+  else for (const [line, name] of ladder.entries()) pen.fillText(sizeOf(name), 0, (line + 0.5) * rowHeight);
   const every = LABEL_STEPS.find((seconds) => (seconds / secondsEach) * cell >= LABEL_SPACING) ?? Infinity;
   for (let time = Math.ceil((first * secondsEach) / every) * every; time < end * secondsEach; time += every) {
     const x = xOf(time / secondsEach);

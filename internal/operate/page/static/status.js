@@ -34,6 +34,12 @@ function show() {
   say("start", `${progress} ${known.shortfall}`.trim(), false);
 }
 
+/**
+ * Whether viewers get a revision, in one word.
+ * @param {import("./api.js").Title} revision
+ */
+export const stateOf = ({ state, staged }) => (staged && state === "available" ? "staged" : state);
+
 /** @param {import("./api.js").Title | undefined} title */
 export function whyClosed(title) {
   const date = (text = "") => new Date(text).toLocaleString([], { dateStyle: "medium", timeStyle: "short" });
@@ -45,6 +51,6 @@ export function whyClosed(title) {
     case "expired":
       return `it expired on ${date(title.available_until)}`;
     default:
-      return "";
+      return title?.staged ? "it is staged, and has never aired" : "";
   }
 }
