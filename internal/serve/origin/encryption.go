@@ -3,7 +3,6 @@ package origin
 import (
 	"errors"
 	"fmt"
-	"net/http"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
@@ -18,7 +17,7 @@ import (
 // of keys, or no tag if the title has none. The only exceptions are entrances such as master.m3u8, which no cache
 // keeps. So protecting a title, or changing its keys, ends every URL that it had, in every revision.
 
-var errKeysUnreadable = &refusal{http.StatusInternalServerError, "no_keys", drm.ErrNoWrappingKey.Error(), ""}
+var errKeysUnreadable = newRefusal("no_keys", drm.ErrNoWrappingKey.Error(), "")
 
 // keysIn gives the keys that the request's path names in a title, which are nil if it is clear, or fails with errNoTitle.
 func (x *exchange) keysIn(title *media.Title, file hls.File) (*drm.Set, error) {

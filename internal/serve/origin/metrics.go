@@ -48,11 +48,8 @@ func newMetrics(registry prometheus.Registerer) *metrics {
 		}, []string{"reason"}),
 	}
 	// An alert on a rate misses the first event of a series that did not exist before.
-	for _, reason := range []string{
-		"door", "no_room", "no_source", "no_majority", "no_worker", "timeout", "encoding", "encode_failed", "internal", "not_found", "forbidden",
-		"no_keys", "catching_up", "superseded", "awaits_restore", "stills_busy",
-	} {
-		m.refusals.WithLabelValues(reason)
+	for _, reason := range Reasons {
+		m.refusals.WithLabelValues(reason.Name)
 	}
 	admitted := factory.NewCounterVec(prometheus.CounterOpts{
 		Name: "wick_origin_admitted_total", Help: "New viewers, by the top of the ladder that they were given. It is below 1080p when slots are short.",

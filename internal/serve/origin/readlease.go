@@ -2,7 +2,6 @@ package origin
 
 import (
 	"context"
-	"net/http"
 	"time"
 )
 
@@ -17,8 +16,8 @@ type AwaitReadLease func(ctx context.Context, until time.Time) error
 
 // The reasons for which a node may not answer.
 var (
-	ErrCatchingUp    error = &refusal{http.StatusServiceUnavailable, "catching_up", "this node is catching up with the cluster", "1"}
+	ErrCatchingUp    error = newRefusal("catching_up", "this node is catching up with the cluster", "1")
 	ErrNoMajority    error = errNoMajority
-	ErrSuperseded    error = &refusal{http.StatusServiceUnavailable, "superseded", "this node is out of service", "1"}
-	ErrAwaitsRestore error = &refusal{http.StatusServiceUnavailable, "awaits_restore", "the cluster was recovered, and waits for its backup; wick status has the cause", "10"}
+	ErrSuperseded    error = newRefusal("superseded", "this node is out of service", "1")
+	ErrAwaitsRestore error = newRefusal("awaits_restore", "the cluster was recovered, and waits for its backup; wick status has the cause", "10")
 )

@@ -24,23 +24,23 @@ type refusal struct {
 func (r *refusal) Error() string { return r.message }
 
 var (
-	errMethod     = &refusal{http.StatusMethodNotAllowed, "bad_method", "use GET or HEAD", ""}
-	errUnsigned   = &refusal{http.StatusForbidden, "forbidden", "this node serves signed URLs only: see wick sign, or start it with --public", ""}
-	errForeign    = &refusal{http.StatusForbidden, "forbidden", "this node serves unsigned URLs only to its own machine and page: see wick sign, or start it with --allow-origin or --public", ""}
-	errProxied    = &refusal{http.StatusForbidden, "forbidden", "this request may have come through a proxy, so it needs a signed URL: see wick sign, or start the node with --public", ""}
-	errNoPath     = &refusal{http.StatusNotFound, "not_found", "no such path: start at /titles/{id}/master.m3u8", ""}
-	errNoTitle    = &refusal{http.StatusNotFound, "not_found", "no such title, or it is not available now", ""}
-	errNoTrack    = &refusal{http.StatusNotFound, "not_found", "the title has no such rendition", ""}
-	errNoSegment  = &refusal{http.StatusNotFound, "not_found", "the title ends before this segment", ""}
-	errNoSlots    = &refusal{http.StatusServiceUnavailable, "door", "every encoder is busy with other viewers", "5"}
-	errNoRoom     = &refusal{http.StatusServiceUnavailable, "no_room", "fewer than two nodes have room to store this title's segments; wick status has the cause", "30"}
-	errNoSource   = &refusal{http.StatusServiceUnavailable, "no_source", "the title's source does not answer; wick status has the cause", "2"}
-	errNoMajority = &refusal{http.StatusServiceUnavailable, "no_majority", "this node can't reach a coordinator that has a majority", "2"}
-	errNoWorker   = &refusal{http.StatusServiceUnavailable, "no_worker", "no node can make and store this segment just now; wick status has the cause", "2"}
-	errFailed     = &refusal{http.StatusInternalServerError, "encode_failed", "the segment can't be made from the title's source; wick status has the cause", ""}
-	errTimeout    = &refusal{http.StatusServiceUnavailable, "timeout", "the segment was not ready in time", "1"}
-	errEncoding   = &refusal{http.StatusServiceUnavailable, "encoding", "the segment is still being encoded", "1"}
-	errInternal   = &refusal{http.StatusServiceUnavailable, "internal", "this node failed to answer; its log has the cause", "1"}
+	errMethod     = newRefusal("bad_method", "use GET or HEAD", "")
+	errUnsigned   = newRefusal("forbidden", "this node serves signed URLs only: see wick sign, or start it with --public", "")
+	errForeign    = newRefusal("forbidden", "this node serves unsigned URLs only to its own machine and page: see wick sign, or start it with --allow-origin or --public", "")
+	errProxied    = newRefusal("forbidden", "this request may have come through a proxy, so it needs a signed URL: see wick sign, or start the node with --public", "")
+	errNoPath     = newRefusal("not_found", "no such path: start at /titles/{id}/master.m3u8", "")
+	errNoTitle    = newRefusal("not_found", "no such title, or it is not available now", "")
+	errNoTrack    = newRefusal("not_found", "the title has no such rendition", "")
+	errNoSegment  = newRefusal("not_found", "the title ends before this segment", "")
+	errNoSlots    = newRefusal("door", "every encoder is busy with other viewers", "5")
+	errNoRoom     = newRefusal("no_room", "fewer than two nodes have room to store this title's segments; wick status has the cause", "30")
+	errNoSource   = newRefusal("no_source", "the title's source does not answer; wick status has the cause", "2")
+	errNoMajority = newRefusal("no_majority", "this node can't reach a coordinator that has a majority", "2")
+	errNoWorker   = newRefusal("no_worker", "no node can make and store this segment just now; wick status has the cause", "2")
+	errFailed     = newRefusal("encode_failed", "the segment can't be made from the title's source; wick status has the cause", "")
+	errTimeout    = newRefusal("timeout", "the segment was not ready in time", "1")
+	errEncoding   = newRefusal("encoding", "the segment is still being encoded", "1")
+	errInternal   = newRefusal("internal", "this node failed to answer; its log has the cause", "1")
 )
 
 // refusalFor says what a viewer is told of an error. It is never the words of another node or of
@@ -54,7 +54,7 @@ func refusalFor(err error) *refusal {
 	}
 	switch {
 	case errors.Is(err, signing.ErrInvalid), errors.Is(err, signing.ErrExpired), errors.Is(err, signing.ErrUnknownKey):
-		return &refusal{http.StatusForbidden, "forbidden", err.Error(), ""}
+		return newRefusal("forbidden", err.Error(), "")
 	case errors.Is(err, demand.ErrNoMajority):
 		return errNoMajority
 	case errors.Is(err, demand.ErrNoWorker):

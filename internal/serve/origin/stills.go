@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"image"
-	"net/http"
 	"strconv"
 	"time"
 
@@ -33,10 +32,10 @@ var (
 	// posterLimit bounds the poster that poster.jpg leads to.
 	posterLimit = signing.Terms{MaxHeight: 1080}
 
-	errBadPoster   = &refusal{http.StatusBadRequest, "bad_request", `t must be a number of seconds within the title, and size must be "small" if it is given`, ""}
-	errNoStill     = &refusal{http.StatusNotFound, "not_found", "the title has no such still", ""}
-	errStillsBusy  = &refusal{http.StatusTooManyRequests, "stills_busy", "the still was not ready in time, since playback goes first", "2"}
-	errStillFailed = &refusal{http.StatusInternalServerError, "encode_failed", "the still can't be made from the title's source; the log has the cause", ""}
+	errBadPoster   = newRefusal("bad_request", `t must be a number of seconds within the title, and size must be "small" if it is given`, "")
+	errNoStill     = newRefusal("not_found", "the title has no such still", "")
+	errStillsBusy  = newRefusal("stills_busy", "the still was not ready in time, since playback goes first", "2")
+	errStillFailed = newRefusal("encode_failed", "the still can't be made from the title's source; the log has the cause", "")
 )
 
 func (x *exchange) serveStills() error {

@@ -1,14 +1,13 @@
 package origin
 
 import (
-	"net/http"
 	"slices"
 
 	"github.com/wick-cluster/wick/internal/media"
 	"github.com/wick-cluster/wick/internal/serve/offer"
 )
 
-var errTooHigh = &refusal{http.StatusForbidden, "forbidden", "the URL's signature does not allow so large a picture", ""}
+var errTooHigh = newRefusal("forbidden", "the URL's signature does not allow so large a picture", "")
 
 // checkHeight refuses every file of a rung that the URL's terms leave out, since its path is easy to guess.
 func (x *exchange) checkHeight(r media.Rendition) error {
