@@ -62,6 +62,19 @@ func markStaged(db reader, title *media.Title) error {
 	return err
 }
 
+// unhideIfAired undoes that for a request by a hashed name, which no new viewer is given.
+func unhideIfAired(db reader, title *media.Title) (*media.Title, error) {
+	if !title.Staged || title.Replaced || title.Live != "" {
+		return title, nil
+	}
+	shown := *title
+	err := eachAiring(db, title.ID, func(newest *media.Title) bool {
+		shown.Staged = newest.Staged || newest.Content() != title.Content()
+		return false
+	})
+	return &shown, err
+}
+
 // readAiring follows readMedia. It puts the decisions about the live revision in the place of the title's holds.
 func (t *titleView) readAiring(db reader) error {
 	holds, at := t.Held, t.listing.Decided

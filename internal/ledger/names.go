@@ -18,6 +18,10 @@ func (l *Ledger) readNamed(name media.TitleID) (*media.Title, bool, error) {
 	if revision == nil {
 		return nil, false, err
 	}
+	revision, err = unhideIfAired(l.db, revision)
+	if err != nil {
+		return nil, false, err
+	}
 	if track := trackNamed(revision, name); track != nil {
 		return revision.OfTrack(track.Rendition), true, nil
 	}

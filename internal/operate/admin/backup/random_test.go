@@ -308,6 +308,9 @@ func (s *story) checkRevisions(c cluster, knows mergetest.Knowledge, title strin
 			aired[name] = aired[name] || knows.Aired(filmOf(revision))
 		}
 	}
+	if newest := c.current(s.t, media.TitleID(title)); newest != nil && c.onAir(s.t, newest.ID) == nil {
+		aired[newest.ID] = false // new viewers are led to that number
+	}
 	for name, hasAired := range aired {
 		plays := !c.revision(s.t, name).Staged
 		if plays || c == s.live { // the mirror may never hear that a film aired before it was deleted

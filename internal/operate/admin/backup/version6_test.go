@@ -132,6 +132,7 @@ func TestAReplacedMasterNeverStandsInForALostOne(t *testing.T) {
 	next := lost.recovered(t, nil).upgraded(t).with(t, disk)
 	next.merge(t, backup, keyOf(1))
 	require.Nil(t, next.onAir(t, "a"))
+	require.False(t, next.revision(t, first.Names()[0]).Staged, "its saved segments play on, as any old revision's do")
 	require.True(t, next.isDisputed(t, "a"))
 
 	next.merge(t, lost.backUp(t), keyOf(1))
