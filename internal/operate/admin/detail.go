@@ -198,7 +198,7 @@ func (h *titleHandler) troubles(ctx context.Context) (map[media.TitleID]api.Heal
 	return troubles, nil
 }
 
-// brokenTitles lists every revision whose segments can't be made.
+// brokenTitles lists every revision whose segments can't be made, even if that may pass.
 func (h *titleHandler) brokenTitles(ctx context.Context) (api.TitlePage, error) {
 	page := api.TitlePage{Titles: []api.Title{}}
 	troubles, err := h.troubles(ctx)
@@ -208,7 +208,7 @@ func (h *titleHandler) brokenTitles(ctx context.Context) (api.TitlePage, error) 
 		if err != nil {
 			return page, err
 		}
-		if exists && !listed[title.ID] && troubles[name].State == api.Broken {
+		if exists && !listed[title.ID] {
 			listed[title.ID] = true
 			described := describe(title)
 			described.Health = new(troubles[name])
