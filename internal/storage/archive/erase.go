@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"iter"
 	"net/http"
+	"net/url"
 	"path"
 	"slices"
 	"strings"
@@ -106,6 +107,18 @@ func (a *Archive) Tracks(ctx context.Context, folder ledger.Archive, titles []me
 	}
 	err := group.Wait()
 	return slices.Concat(names...), err
+}
+
+// Names lists the revisions and tracks of which a folder has objects.
+func (a *Archive) Names(ctx context.Context, folder ledger.Archive) (names []media.TitleID, err error) {
+	v, end := a.visit(ctx, folder)
+	defer end()
+	for found := range v.list(minio.ListObjectsOptions{Prefix: v.key}, &err) {
+		if name, foreign := url.QueryUnescape(path.Base(found.Key)); foreign == nil {
+			names = append(names, media.TitleID(name))
+		}
+	}
+	return names, err
 }
 
 // Folders lists the folders that the histories of this cluster have in this node's location.

@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/wick-cluster/wick/internal/known"
 	"github.com/wick-cluster/wick/internal/media"
 	"github.com/wick-cluster/wick/internal/storage/disk"
 )
@@ -37,5 +38,17 @@ func TestAnUploadThatAPowerCutEndedIsAwaitedForAMinuteOnce(t *testing.T) {
 		time.Sleep(time.Second)
 		require.NoError(t, a.AwaitUploads())
 		require.NoError(t, restart().AwaitUploads())
+	})
+}
+
+func TestADeletionOutwaitsAnUploadThatIsStoredOverAMinuteLate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store, err := disk.Open(disk.Config{Dir: "/segments", FS: vfs.NewMem()})
+		require.NoError(t, err)
+		a := &Archive{cfg: Config{Store: store, Ledger: allDeleted{}}, log: slog.New(slog.DiscardHandler), uploads: loadUploads(store)}
+		a.uploads.gotNoAnswer("film")
+		require.Error(t, a.AwaitUploads())
+		time.Sleep(2 * time.Minute) // and the bucket stores it only now
+		known.Bug(t, func(t require.TestingT) { require.Error(t, a.AwaitUploads()) })
 	})
 }

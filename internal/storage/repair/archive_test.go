@@ -55,6 +55,8 @@ func TestArchive(t *testing.T) {
 		"an unanswered upload may yet land":       unansweredUpload,
 		"so may one that was sent again":          repeatedUpload,
 		"a lost object is made again unasked":     lostObjectIsMadeAgain,
+		"the check goes on where it was":          checkGoesOnFromTheLedger,
+		"a late upload is erased":                 lateUploadIsErased,
 		"a failing bucket has lost nothing":       failingBucketLostNothing,
 		"a clone copies what it borrowed":         cloneCopiesWhatItBorrowed,
 		"suspended versioning may keep a film":    suspendedVersioning,
@@ -493,6 +495,27 @@ func lostObjectIsMadeAgain(t *testing.T, c archived) {
 	c.scrub(flatOut)
 	require.Eventually(t, func() bool { return c.Ledger.Copies() == 2*3 }, patience, poll)
 	require.ElementsMatch(t, []uint32{1, 4, 8}, c.reencoded())
+}
+
+func lateUploadIsErased(t *testing.T, c archived) {
+	c.evictAll()
+	late := c.objectOf(c.segments[0])
+	c.deleteTitle()
+	require.Eventually(t, c.cleared, patience, poll)
+	c.bucket.Put(late, c.segments[0].Body)
+	require.Eventually(t, func() bool { return len(c.objects()) == 0 }, patience, 10*poll)
+}
+
+func checkGoesOnFromTheLedger(t *testing.T, c archived) {
+	c.scrub(halted)
+	c.evictAll()
+	last := len(c.segments) - 1
+	c.bucket.Put(c.objectOf(c.segments[0]), make([]byte, size))
+	c.bucket.Put(c.objectOf(c.segments[last]), make([]byte, size))
+	c.Apply(ledger.Command{Settings: []ledger.Setting{{Name: "archive-checked/contents", Value: []byte(c.segments[last-1].String())}}})
+	c.scrub(repair.DefaultScrubRate)
+	require.Eventually(t, func() bool { return len(c.reencoded()) == 2 }, patience, poll)
+	require.Equal(t, []uint32{uint32(last), 0}, c.reencoded())
 }
 
 func failingBucketLostNothing(t *testing.T, c archived) {

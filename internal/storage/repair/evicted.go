@@ -3,6 +3,8 @@ package repair
 import (
 	"context"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -15,48 +17,77 @@ import (
 	"github.com/wick-cluster/wick/internal/storage/disk"
 )
 
+// The bucket has the only copy of an evicted segment, so the keeper goes through them over and over, in two
+// walks. One asks only for each object's size, and soon finds a loss. The other reads every object, and finds rot.
+
 const (
 	// A bucket charges for requests and for bytes. So a look at an object's size counts as so many
 	// bytes of the scrub rate, and objects are read back at a fraction of that rate.
 	lookupCharge = 512 << 10
 	readFraction = 32
+	// longestPass speeds up a walk through a large archive. It holds for the default scrub rate.
+	longestPass = 28 * 24 * time.Hour
+	longestRest = 24 * time.Hour // between two passes
 
-	// cursorNote names the last object that was looked at, since a pass can outlast many processes.
-	cursorNote  = "scrubbed.1"
-	cursorEvery = 5 * time.Minute
+	// A walk keeps its place in the ledger, since a pass can outlast many processes and keepers.
+	cursorPrefix = "archive-checked/"
+	cursorPolls  = 600
 
-	mendsAtOnce = 4
+	checksAtOnce = 16
+	mendsAtOnce  = 4
 	// restoreTimeout ends the wait for an encode. The next pass asks again.
 	restoreTimeout = 10 * time.Minute
 )
 
+// archiveCheck is what one walk does with each object.
+type archiveCheck struct {
+	name    string
+	charge  func(size uint32) int // in bytes of the scrub rate
+	isSound func(context.Context, disk.Copy, uint32) bool
+}
+
 // archiveScrubber sees to it that each evicted segment has a sound object in one of this cluster's own folders.
 type archiveScrubber struct {
 	*Service
-	after           *media.Key    // where the pass goes on
-	notedAt, readAt time.Time     // when that was written down, and when the next object may be read
-	rest            time.Duration // before the next look
-	mending         errgroup.Group
-	complain        rate.Sometimes
+	archiveCheck
+	checking, mending errgroup.Group
+	lastWasBad        atomic.Bool
+	complain          rate.Sometimes
 }
 
-func (s *Service) scrubTime(bytes int) time.Duration {
-	return time.Duration(bytes) * time.Second / time.Duration(s.cfg.ScrubRate)
+// checkInterval is the time that a walk gives to one of so many objects.
+func checkInterval(charge, scrubRate int, objects uint64) time.Duration {
+	passBudget := longestPass.Seconds() * DefaultScrubRate
+	charged := min(float64(charge), passBudget/float64(max(objects, 1)))
+	return time.Duration(charged / float64(scrubRate) * float64(time.Second))
 }
 
 // scrubArchive works only while this node is the keeper.
 func (s *Service) scrubArchive(ctx context.Context) {
-	a := &archiveScrubber{Service: s, notedAt: time.Now(), rest: s.scrubTime(lookupCharge), complain: rate.Sometimes{Interval: time.Minute}}
-	a.mending.SetLimit(mendsAtOnce)
-	note, _ := s.cfg.Store.ReadNote(cursorNote) // without it, a new pass begins
-	if c, err := disk.ParseCopy(string(note)); err == nil {
-		a.after = &c.Key
+	sizes := archiveCheck{name: "sizes", charge: func(uint32) int { return lookupCharge }, isSound: s.cfg.Archive.Lists}
+	contents := archiveCheck{
+		name:   "contents",
+		charge: func(size uint32) int { return max(lookupCharge, readFraction*int(size)) },
+		isSound: func(ctx context.Context, c disk.Copy, size uint32) bool {
+			err := s.cfg.Archive.Confirm(ctx, c, size)
+			return err == nil || !s.cfg.Archive.Lists(ctx, c, size) // the other walk mends a loss, or a clone would copy all twice
+		},
 	}
-	for rest := s.restAfter(0); sleep.For(ctx, rest); {
-		rest = s.restAfter(0)
-		if a.due() {
-			a.pass(ctx)
-			rest = s.restAfter(int(s.cfg.Ledger.Records()) / recordsPerLookup)
+	var walks sync.WaitGroup
+	for _, check := range []archiveCheck{sizes, contents} {
+		a := &archiveScrubber{Service: s, archiveCheck: check, complain: rate.Sometimes{Interval: time.Minute}}
+		a.checking.SetLimit(checksAtOnce)
+		a.mending.SetLimit(mendsAtOnce)
+		walks.Go(func() { a.run(ctx) })
+	}
+	walks.Wait()
+}
+
+func (a *archiveScrubber) run(ctx context.Context) {
+	for rest := a.restAfter(0); sleep.For(ctx, rest); {
+		rest = a.restAfter(0)
+		if a.due() && a.pass(ctx) {
+			rest = min(longestRest, a.restAfter(int(a.cfg.Ledger.Records())/recordsPerLookup))
 		}
 	}
 }
@@ -68,54 +99,76 @@ func (a *archiveScrubber) due() bool {
 		a.cfg.Archive.Writable() && !slices.ContainsFunc(a.cfg.Ledger.Archives(), a.mayTakeOver)
 }
 
-func (a *archiveScrubber) pass(ctx context.Context) {
-	pacer, whole := newPacer(1), true
-	err := a.cfg.Ledger.Scan(a.after, func(key media.Key, record ledger.Record) bool {
+// pass goes on from the place in the ledger, and reports whether it came to the end.
+func (a *archiveScrubber) pass(ctx context.Context) bool {
+	var after *media.Key
+	noted, _ := a.cfg.Ledger.Setting(cursorPrefix + a.name)
+	if c, err := disk.ParseCopy(string(noted)); err == nil {
+		after = &c.Key
+	}
+	pacer, whole, notedAt := newPacer(1), true, time.Now()
+	err := a.cfg.Ledger.Scan(after, func(key media.Key, record ledger.Record) bool {
 		whole = pacer.step(ctx)
 		if whole && record.Evicted() {
 			whole = a.due()
 		}
-		if whole && record.Evicted() {
-			pacer.excuse(func() { a.visit(ctx, disk.Copy{Key: key, Digest: record.Digest}, record.Size) })
+		if !whole || !record.Evicted() {
+			return whole
 		}
-		return whole
+		pacer.excuse(func() {
+			c := disk.Copy{Key: key, Digest: record.Digest}
+			a.visit(ctx, c, record.Size)
+			if time.Since(notedAt) > cursorPolls*a.cfg.Poll {
+				a.noteCursor(ctx, []byte(c.String()))
+				notedAt = time.Now()
+			}
+		})
+		return true
 	})
+	_ = a.checking.Wait()
 	_ = a.mending.Wait() // each logs its own failure
 	if err != nil {
 		a.log.Warn("could not go through the evicted segments", "error", err)
-	} else if whole {
-		a.after = nil
+		return false
+	}
+	if whole {
+		a.noteCursor(ctx, nil)
+	}
+	return whole
+}
+
+// noteCursor first lets the checks that are under way end, so that the next keeper skips none.
+func (a *archiveScrubber) noteCursor(ctx context.Context, place []byte) {
+	_ = a.checking.Wait()
+	if ctx.Err() == nil {
+		_ = a.set(ctx, ledger.Setting{Name: cursorPrefix + a.name, Value: place}) // without it, some objects are checked twice
 	}
 }
 
-// visit goes on at once after an object that needs mending, so that a clone soon has its own.
+// visit waits for an object's turn, and begins its check. The bucket's latency thus sets no pace. After an
+// object that needs mending it goes on at once, so that a clone soon has its own.
 func (a *archiveScrubber) visit(ctx context.Context, c disk.Copy, size uint32) {
-	if !sleep.For(ctx, a.rest) {
-		return
+	if !a.lastWasBad.Load() {
+		sleep.For(ctx, checkInterval(a.charge(size), a.cfg.ScrubRate, a.cfg.Ledger.Evicted()))
 	}
-	var sound bool
-	if time.Now().Before(a.readAt) {
-		sound = a.cfg.Archive.Lists(ctx, c, size)
-	} else {
-		sound = a.cfg.Archive.Confirm(ctx, c, size) == nil
-		a.readAt = time.Now().Add(a.scrubTime(int(size)) * readFraction)
-	}
-	a.rest = a.scrubTime(lookupCharge)
-	if !sound {
-		a.rest = 0
-		a.mending.Go(func() error {
-			if err := a.mend(ctx, c); err != nil && ctx.Err() == nil {
-				a.complain.Do(func() { a.log.Error("an evicted segment has no sound object in this cluster's folders", "error", err) })
-				sleep.For(ctx, mendsAtOnce*a.scrubTime(lookupCharge))
-			}
-			return nil
-		})
-	}
-	a.after = &c.Key
-	if time.Since(a.notedAt) > cursorEvery {
-		a.notedAt = time.Now()
-		_ = a.cfg.Store.WriteNote(cursorNote, []byte(c.String())) // without it, some objects are looked at sooner
-	}
+	a.checking.Go(func() error {
+		sound := a.isSound(ctx, c, size)
+		a.lastWasBad.Store(!sound)
+		if !sound {
+			a.beginMending(ctx, c)
+		}
+		return nil
+	})
+}
+
+func (a *archiveScrubber) beginMending(ctx context.Context, c disk.Copy) {
+	a.mending.Go(func() error {
+		if err := a.mend(ctx, c); err != nil && ctx.Err() == nil {
+			a.complain.Do(func() { a.log.Error("an evicted segment has no sound object in this cluster's folders", "error", err) })
+			sleep.For(ctx, mendsAtOnce*checkInterval(lookupCharge, a.cfg.ScrubRate, 1))
+		}
+		return nil
+	})
 }
 
 // mend copies a segment from a borrowed folder to this node's. If the bucket answers that it has none, it is

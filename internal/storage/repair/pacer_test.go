@@ -39,3 +39,12 @@ func TestLostCopiesAreReplacedSlowlyWhileSlotsAreShort(t *testing.T) {
 	require.Equal(t, time.Second/2, s.turnOf(batchOf(replace), 0))
 	require.Equal(t, entryGap, s.turnOf(batchOf(evict), 0))
 }
+
+func TestAnArchiveOfAnySizeIsReadBackInFourWeeks(t *testing.T) {
+	const megabyte = 1 << 20
+	require.Equal(t, 8*time.Second, checkInterval(readFraction*megabyte, DefaultScrubRate, 1000))
+	for objects := uint64(1); objects <= 1e9; objects *= 10 {
+		pass := time.Duration(objects) * checkInterval(readFraction*megabyte, DefaultScrubRate, objects)
+		require.LessOrEqual(t, pass, 28*24*time.Hour, "%d objects", objects)
+	}
+}
