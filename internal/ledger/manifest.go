@@ -2,11 +2,14 @@ package ledger
 
 import (
 	"errors"
+	"log/slog"
+	"os"
 	"regexp"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 )
@@ -25,15 +28,16 @@ var (
 )
 
 type seal struct {
-	onSeal  func()
-	allowed atomic.Bool // once Pebble is open: until then it would retry for ever
-	once    sync.Once
-	sealed  chan struct{}
-	closed  chan struct{} // the store has let go of the folder
+	log    *slog.Logger
+	onSeal func()
+	opened atomic.Bool // Pebble's opening has ended
+	once   sync.Once
+	sealed chan struct{}
+	closed chan struct{} // the store has let go of the folder
 }
 
-func newSeal(onSeal func()) *seal {
-	return &seal{onSeal: onSeal, sealed: make(chan struct{}), closed: make(chan struct{})}
+func newSeal(log *slog.Logger, onSeal func()) *seal {
+	return &seal{log: log, onSeal: onSeal, sealed: make(chan struct{}), closed: make(chan struct{})}
 }
 
 func (s *seal) set() {
@@ -44,7 +48,8 @@ func (s *seal) set() {
 			select {
 			case <-s.closed:
 			case <-time.After(closesWithin):
-				panic(errSealed)
+				s.log.Error("the ledger does not close, so this process ends", "error", errSealed)
+				os.Exit(1)
 			}
 		}()
 	})
@@ -61,10 +66,69 @@ func (s *seal) err() error {
 
 // over gives a file system that changes nothing once the seal is set.
 func (s *seal) over(fs vfs.FS) vfs.FS {
-	return errorfs.Wrap(fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
+	guarded := errorfs.Wrap(fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
 		if op.Kind == errorfs.OpFileClose || op.Kind.ReadOrWrite() == errorfs.OpIsRead {
 			return nil
 		}
 		return s.err()
 	}))
+	return sealingFS{guarded, s}
+}
+
+// sealingFS sets the seal when the sync of a folder fails. Pebble must not hear of that failure, since it
+// panics if it was changing to a new manifest. So whoever relies on a write checks the seal afterwards.
+type sealingFS struct {
+	vfs.FS
+	seal *seal
+}
+
+func (fs sealingFS) OpenDir(name string) (vfs.File, error) {
+	dir, err := fs.FS.OpenDir(name)
+	if err != nil {
+		return nil, err
+	}
+	return sealingDir{dir, fs.seal}, nil
+}
+
+type sealingDir struct {
+	vfs.File
+	seal *seal
+}
+
+func (d sealingDir) Sync() error {
+	if err := d.File.Sync(); err != nil && d.seal.err() == nil {
+		d.seal.log.Error("could not sync the ledger's folder", "error", err)
+		d.seal.set()
+	}
+	return nil
+}
+
+// open gives up once the seal is set, since Pebble would retry its first flush for ever.
+func (s *seal) open(dir string, options *pebble.Options) (*pebble.DB, error) {
+	var (
+		db  *pebble.DB
+		err error
+	)
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		db, err = pebble.Open(dir, options)
+	}()
+	select {
+	case <-done:
+	case <-s.sealed:
+	}
+	if s.err() != nil {
+		close(s.closed)
+		return nil, errSealed
+	}
+	s.opened.Store(true)
+	return db, err
+}
+
+// stopIfAbandoned halts a goroutine of Pebble's for good, if its opening was given up.
+func (s *seal) stopIfAbandoned() {
+	if s.err() != nil && !s.opened.Load() {
+		select {}
+	}
 }

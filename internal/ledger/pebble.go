@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -43,7 +44,7 @@ type pebbleStore struct {
 }
 
 func openPebble(fs vfs.FS, dir string, log *slog.Logger, alarm *damageAlarm) (*pebbleStore, error) {
-	seal := newSeal(alarm.raiseUnmarked)
+	seal := newSeal(log, alarm.raiseUnmarked)
 	complain := rate.Sometimes{Interval: 10 * time.Second}
 	options := &pebble.Options{
 		FS:                    seal.over(fs),
@@ -59,6 +60,7 @@ func openPebble(fs vfs.FS, dir string, log *slog.Logger, alarm *damageAlarm) (*p
 		EventListener: &pebble.EventListener{
 			BackgroundError: func(err error) {
 				complain.Do(func() { log.Error("the ledger cannot write to its disk", "error", err) })
+				seal.stopIfAbandoned()
 				time.Sleep(retryPause) // Pebble retries at once, which on a full disk would burn a core
 			},
 			DataCorruption: func(info pebble.DataCorruptionInfo) {
@@ -76,11 +78,10 @@ func openPebble(fs vfs.FS, dir string, log *slog.Logger, alarm *damageAlarm) (*p
 
 	s := &pebbleStore{options: options, seal: seal, staging: fs.PathJoin(dir, "staging"), closing: make(chan struct{})}
 	var err error
-	s.db, err = pebble.Open(dir, options)
+	s.db, err = seal.open(dir, options)
 	if err != nil {
 		return nil, err
 	}
-	seal.allowed.Store(true)
 	if err := fs.RemoveAll(s.staging); err != nil {
 		return nil, errors.Join(err, s.close())
 	}
@@ -151,7 +152,7 @@ func (s *pebbleStore) flush() error {
 	}
 	select {
 	case <-done:
-		return nil
+		return s.seal.err()
 	case <-s.seal.sealed:
 		return errSealed
 	case <-s.closing:
@@ -254,7 +255,7 @@ func (s *pebbleStore) replace(fill func(put func(key, value []byte) error) error
 	defer s.swap.Unlock()
 	everything := pebble.KeyRange{Start: firstKey, End: lastKey}
 	_, err = s.db.IngestAndExcise(context.Background(), tables.paths, nil, nil, everything)
-	return err
+	return cmp.Or(err, s.seal.err())
 }
 
 // tableWriter spreads ascending pairs over synced tables of a bounded size.
@@ -307,8 +308,9 @@ func (l pebbleLog) Errorf(format string, args ...any) { l.log.Error(fmt.Sprintf(
 // Fatalf returns only after a failure of the manifest, which Pebble then gives to its caller.
 func (l pebbleLog) Fatalf(format string, args ...any) {
 	l.Errorf(format, args...)
-	if why := fmt.Sprintf(format, args...); !manifestFailure.MatchString(why) || !l.seal.allowed.Load() {
+	if why := fmt.Sprintf(format, args...); !manifestFailure.MatchString(why) {
 		panic("ledger: " + why)
 	}
 	l.seal.set()
+	l.seal.stopIfAbandoned()
 }
