@@ -54,6 +54,12 @@ func (l *Ledger) View() (_ *View, err error) {
 // Close reports any error that ended a walk early.
 func (v *View) Close() error { return errors.Join(v.db.close(), v.walks.close()) }
 
+// Setting is Ledger.Setting at the view's moment.
+func (v *View) Setting(name string) (value []byte, isSet bool) {
+	value, isSet = v.settings[name]
+	return value, isSet
+}
+
 // Title is quickest if the ids come in order.
 func (v *View) Title(id media.TitleID) (merge.Title, error) {
 	t, err := readTitle(v.db, v.terms, id)

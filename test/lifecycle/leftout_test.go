@@ -14,14 +14,14 @@ import (
 
 // takeDownWithout recovers a cluster from nothing and without its third node, and withdraws a title.
 // It returns the status with which that node then answers for the title.
-func takeDownWithout(t *testing.T, lease string) int {
+func takeDownWithout(t *testing.T, lease string, lostParts ...string) int {
 	s := newShelf(t)
 	s.Wick("lease", lease)
 	lost, givenUp := s.Nodes[:2], s.Nodes[2]
 	s.Wick("catalog", "withdraw", "withdrawn") // which returns once every node has the new length too
 
 	givenUp.Pause()
-	wipe(t, lost, "")
+	wipe(t, lost, lostParts...)
 	file := clusterFile(s.Cluster)
 	wick(t, "recover", "--accept-loss", "--no-backup", "--members", "n1,n2", "--without", givenUp.ID, "--cluster", file)
 	require.NoError(t, lost[0].API.Call(t.Context(), http.MethodPut, "/api/v1/titles/kept", map[string]int{"duration": 8}, nil))
@@ -32,10 +32,14 @@ func takeDownWithout(t *testing.T, lease string) int {
 }
 
 func TestATakedownHoldsAtANodeThatARecoveryGaveUp(t *testing.T) {
-	require.Equal(t, http.StatusServiceUnavailable, takeDownWithout(t, "30s"))
+	require.Equal(t, http.StatusServiceUnavailable, takeDownWithout(t, "30s", ""))
+}
+
+func TestATakedownOutwaitsALongLeaseThatWasLostWithEveryFolder(t *testing.T) {
+	status := takeDownWithout(t, "10m", "")
+	known.Bug(t, "Should not be: 200", func(t require.TestingT) { require.NotEqual(t, http.StatusOK, status) })
 }
 
 func TestATakedownOutwaitsALongLeaseThatWasLostWithEveryLedger(t *testing.T) {
-	status := takeDownWithout(t, "10m")
-	known.Bug(t, "Should not be: 200", func(t require.TestingT) { require.NotEqual(t, http.StatusOK, status) })
+	require.Equal(t, http.StatusServiceUnavailable, takeDownWithout(t, "50s", "raft", "ledger"))
 }

@@ -21,10 +21,30 @@ const givenUp = member.None
 // endEvery is how often the leader looks for leases of former members that have ended.
 const endEvery = time.Second
 
+// earlierSetting holds the longest lease that a backup or a disk has shown from before a history.
+func earlierSetting(h member.History) string { return "earlier-read-lease/" + h.String() }
+
+func earlierLength(l *ledger.Ledger, h member.History) (time.Duration, ledger.Setting) {
+	noted := ledger.Setting{Name: earlierSetting(h)}
+	noted.Value, _ = l.Setting(noted.Name)
+	length, _ := time.ParseDuration(string(noted.Value)) // zero if there is none
+	return length, noted
+}
+
+// NoteEarlierLength gives the command which says that the nodes that a recovery gave up may have leases of
+// some length. It reports false if takedowns allow for that already.
+func NoteEarlierLength(l *ledger.Ledger, h member.History, length Length) (_ ledger.Command, isNews bool) {
+	known, noted := earlierLength(l, h)
+	longer := ledger.Setting{Name: noted.Name, Value: []byte(length.Longest().String())}
+	isNews = h.GaveUpNodes() && length.Longest() > max(known, min(DefaultLength, LengthIn(l).Longest()))
+	return ledger.Command{If: []ledger.Setting{noted}, Settings: []ledger.Setting{longer}}, isNews
+}
+
 // endedSetting names the node's last boot too, since a recovered cluster may give its id out again.
 func (k *Keeper) endedSetting(id member.ID) string {
 	if id == givenUp {
-		return "read-lease-ended/before/" + k.Consensus.History().String()
+		earlier, _ := k.Ledger.Setting(earlierSetting(k.Consensus.History())) // news of a longer lease voids the end
+		return "read-lease-ended/before/" + k.Consensus.History().String() + string(earlier)
 	}
 	return fmt.Sprintf("read-lease-ended/%s/%x", id, uint64(k.Ledger.Boot(id)))
 }
@@ -68,6 +88,10 @@ func (k *Keeper) endLeases(ctx context.Context) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
+	names := map[member.ID]string{} // from before the list, which allows for no later news of a length
+	for _, id := range former {
+		names[id] = k.endedSetting(id)
+	}
 	leases, err := k.listLeases(ctx)
 	if err != nil {
 		return err
@@ -75,7 +99,7 @@ func (k *Keeper) endLeases(ctx context.Context) error {
 	var cmd ledger.Command
 	for _, id := range former {
 		if leases.Left[id] == 0 && !k.isMember(id) {
-			cmd.Settings = append(cmd.Settings, ledger.Switch(k.endedSetting(id), true))
+			cmd.Settings = append(cmd.Settings, ledger.Switch(names[id], true))
 		}
 	}
 	if len(cmd.Settings) > 0 {

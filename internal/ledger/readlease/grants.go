@@ -24,12 +24,36 @@ var (
 type grants struct {
 	mu     sync.Mutex
 	epoch  member.Epoch
+	began  time.Time
 	byNode map[member.ID]grant
 }
 
 type grant struct {
 	process uint64
 	askedAt time.Time // or later
+	// end is when it is over, however the length rises later. It is zero for a program from before
+	// cluster version 8, which lengthens the lease that it has.
+	end time.Time
+}
+
+// withDrift allows for clocks that run at different rates.
+func withDrift(length time.Duration) time.Duration { return length + length/100 }
+
+// newGrant is for a lease that was just asked for. Its length is zero if it has no fixed one.
+func newGrant(process uint64, length time.Duration) grant {
+	g := grant{process: process, askedAt: time.Now()}
+	if length > 0 {
+		g.end = g.askedAt.Add(withDrift(length))
+	}
+	return g
+}
+
+func (g grant) left(longest time.Duration) time.Duration {
+	left := longest - time.Since(g.askedAt)
+	if g.end.IsZero() {
+		return left
+	}
+	return min(left, time.Until(g.end))
 }
 
 func (g *grants) hasBegun(epoch member.Epoch) bool {
@@ -39,23 +63,33 @@ func (g *grants) hasBegun(epoch member.Epoch) bool {
 }
 
 // begin starts the table of an epoch, unless it has begun already.
-func (g *grants) begin(epoch member.Epoch, possibleHolders []member.ID) {
+func (g *grants) begin(epoch member.Epoch, possibleHolders []member.ID, length time.Duration) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if epoch <= g.epoch {
 		return
 	}
-	g.epoch = epoch
+	g.epoch, g.began = epoch, time.Now()
 	g.byNode = map[member.ID]grant{}
 	for _, id := range possibleHolders {
-		g.byNode[id] = grant{askedAt: time.Now()}
+		g.byNode[id] = newGrant(0, length)
 	}
+}
+
+func (g *grants) age() time.Duration {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return time.Since(g.began)
 }
 
 func (g *grants) add(to holder) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	g.byNode[to.Node] = grant{process: to.Process, askedAt: time.Now()}
+	next := newGrant(to.Process, to.Length)
+	if earlier := g.byNode[to.Node].end; !next.end.IsZero() && earlier.After(next.end) {
+		next.end = earlier // this request may be an old one that was delayed
+	}
+	g.byNode[to.Node] = next
 }
 
 // remove ignores a process that the node has since replaced, since its message may have been delayed.
@@ -76,9 +110,11 @@ func (g *grants) running(epoch member.Epoch, length time.Duration) (map[member.I
 	}
 	left := map[member.ID]time.Duration{}
 	for id, granted := range g.byNode {
-		age := time.Since(granted.askedAt)
-		if age < length {
-			left[id] = length - age
+		if id == givenUp { // which asked in a history that this ledger may lack
+			granted.end = time.Time{}
+		}
+		if rest := granted.left(length); rest > 0 {
+			left[id] = rest
 		}
 	}
 	return left, nil
@@ -98,7 +134,11 @@ func (k *Keeper) leading(ctx context.Context) (member.Epoch, error) {
 		if err := k.confirmLeading(ctx, epoch); err != nil {
 			return 0, err
 		}
-		k.grants.begin(epoch, k.possibleHolders())
+		var length time.Duration
+		if k.Ledger.Has(member.Version8) {
+			length = k.length().Longest()
+		}
+		k.grants.begin(epoch, k.possibleHolders(), length)
 	}
 	return epoch, nil
 }
@@ -154,17 +194,19 @@ func (k *Keeper) listLeases(ctx context.Context) (leaseList, error) {
 	}
 	list := leaseList{Decided: k.decided()}
 	list.Left, err = k.grants.running(epoch, k.longestLease())
-	// Leases are measured against today's length, which must not revive one that is recorded as ended.
-	// Only the nodes that a recovery gave up may turn out to have had a longer one.
+	if err != nil {
+		return leaseList{}, err
+	}
+	earlier, _ := earlierLength(k.Ledger, k.Consensus.History())
+	if left := withDrift(earlier) - k.grants.age(); left > list.Left[givenUp] {
+		list.Left[givenUp] = left
+	}
+	// A rise of the length must not revive a lease that is recorded as ended.
 	maps.DeleteFunc(list.Left, func(id member.ID, _ time.Duration) bool {
 		_, ended := k.Ledger.Setting(k.endedSetting(id))
-		return ended && id != givenUp && !k.isMember(id)
+		return ended && !k.isMember(id)
 	})
-	return list, err
+	return list, nil
 }
 
-// longestLease allows for clocks that run at different rates.
-func (k *Keeper) longestLease() time.Duration {
-	longest := k.length().Longest()
-	return longest + longest/100
-}
+func (k *Keeper) longestLease() time.Duration { return withDrift(k.length().Longest()) }

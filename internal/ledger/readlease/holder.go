@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
@@ -26,6 +27,51 @@ type lease struct {
 	askedAt time.Time
 	leader  member.ID
 	epoch   member.Epoch
+	length  atomic.Int64 // the shortest that the ledger has had since askedAt
+}
+
+// beginRenewal gives the next lease, which shrinks with the length from now on.
+func (k *Keeper) beginRenewal() *lease {
+	k.lengthMu.Lock()
+	defer k.lengthMu.Unlock()
+	k.renewal = &lease{askedAt: time.Now()}
+	k.renewal.length.Store(int64(k.length().Current))
+	return k.renewal
+}
+
+func (k *Keeper) adoptLength(length Length) {
+	k.lengthMu.Lock()
+	defer k.lengthMu.Unlock()
+	k.cachedLength.Store(&length)
+	for _, l := range []*lease{k.renewal, k.lease.Load()} {
+		if l != nil {
+			l.length.Store(min(l.length.Load(), int64(length.Current)))
+		}
+	}
+}
+
+func (k *Keeper) isOutgrown() bool {
+	held := k.lease.Load()
+	return held != nil && time.Duration(held.length.Load()) < k.length().Current
+}
+
+// AwaitLongerLeases returns once every member has renewed its lease since the length rose, or has had the time to.
+func (k *Keeper) AwaitLongerLeases(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	leases, _ := k.askForLeases(ctx) // without a leader, none can renew
+	var waits sync.WaitGroup
+	for id := range leases.Left {
+		waits.Go(func() {
+			for k.isMember(id) {
+				state, err := k.reach(id).progress(ctx, leases.Decided)
+				if err != nil || !state.Outgrown || !sleep.For(ctx, retryAfter) {
+					return
+				}
+			}
+		})
+	}
+	waits.Wait()
 }
 
 // age goes by both clocks. The monotonic one stops while a machine is suspended, and the other can be set back.
@@ -40,7 +86,7 @@ func (k *Keeper) Left() time.Duration {
 	if held == nil {
 		return 0
 	}
-	return max(0, k.length().Current-held.age())
+	return max(0, time.Duration(held.length.Load())-held.age())
 }
 
 // Await reports whether the node holds a lease, by the given time at the latest.
@@ -70,7 +116,7 @@ func (k *Keeper) Run(ctx context.Context) {
 
 func (k *Keeper) renewalIsDue() bool {
 	held := k.lease.Load()
-	if held == nil {
+	if held == nil || k.isOutgrown() {
 		return true
 	}
 	_, epoch := k.Consensus.Leader()
@@ -81,12 +127,12 @@ func (k *Keeper) renewalIsDue() bool {
 }
 
 func (k *Keeper) renew(ctx context.Context) error {
-	next := &lease{askedAt: time.Now()}
+	next := k.beginRenewal()
 	next.leader, next.epoch = k.Consensus.Leader()
 	if next.leader == member.None {
 		return errNoLeader
 	}
-	decided, err := k.askForLease(ctx, next.leader)
+	decided, err := k.askForLease(ctx, next)
 	if err != nil {
 		return err
 	}
@@ -99,7 +145,7 @@ func (k *Keeper) renew(ctx context.Context) error {
 }
 
 // askForLease returns the index that the node must apply before the lease counts.
-func (k *Keeper) askForLease(ctx context.Context, leader member.ID) (member.LogIndex, error) {
+func (k *Keeper) askForLease(ctx context.Context, next *lease) (member.LogIndex, error) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	if k.upgrading() {
@@ -111,7 +157,9 @@ func (k *Keeper) askForLease(ctx context.Context, leader member.ID) (member.LogI
 			return 0, nil
 		}
 	}
-	return k.reach(leader).grant(ctx, k.asHolder())
+	asker := k.asHolder()
+	asker.Length = time.Duration(next.length.Load())
+	return k.reach(next.leader).grant(ctx, asker)
 }
 
 // release spares later takedowns the wait for a node that has stopped.

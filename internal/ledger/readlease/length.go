@@ -19,13 +19,20 @@ const (
 // A node that is cut off does not hear that the length was reduced, and keeps its longer lease. So a
 // reduction has two steps. The first keeps the old length in Outstanding, and takedowns wait for that.
 // The second clears it, once every node has the first step or has run out of lease.
+//
+// A rise lengthens only the leases that are asked for afterwards, so it revives none of a node that is dead.
 type Length struct {
 	Current     time.Duration `json:"current"`
 	Outstanding time.Duration `json:"outstanding,omitempty"`
 }
 
+// Settings is a ledger, or a view of one.
+type Settings interface {
+	Setting(name string) (value []byte, isSet bool)
+}
+
 // LengthIn reads the length from a ledger.
-func LengthIn(l *ledger.Ledger) Length {
+func LengthIn(l Settings) Length {
 	length := Length{Current: DefaultLength}
 	value, isSet := l.Setting(ledger.ReadLease)
 	if isSet {

@@ -68,6 +68,8 @@ type Keeper struct {
 	loan   loan
 	// cachedLength spares every viewer's request the decoding of the setting.
 	cachedLength atomic.Pointer[Length]
+	lengthMu     sync.Mutex // held while the length changes, or a renewal takes it
+	renewal      *lease     // the last that was begun
 
 	decisionMu   sync.Mutex
 	lastDecision member.LogIndex // or a later entry
@@ -87,7 +89,7 @@ func (k *Keeper) followDecisions() {
 		if change.Settings || change.Restored {
 			before := settings
 			settings = k.Ledger.SettingsUnder(prefixes...)
-			k.cachedLength.Store(new(LengthIn(k.Ledger)))
+			k.adoptLength(LengthIn(k.Ledger))
 			decides = decides || !reflect.DeepEqual(before, settings)
 		}
 		if decides {

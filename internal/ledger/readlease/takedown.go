@@ -121,5 +121,5 @@ func (k *Keeper) confirms(ctx context.Context, id member.ID, index member.LogInd
 // progress answers once this node has applied an index, or ctx has ended.
 func (k *Keeper) progress(ctx context.Context, awaited member.LogIndex) (progress, error) {
 	k.awaitApplied(ctx, awaited)
-	return progress{History: k.Consensus.History(), Applied: k.Ledger.Applied(), Decided: k.decided(), Lent: k.loan.left()}, nil
+	return progress{History: k.Consensus.History(), Applied: k.Ledger.Applied(), Decided: k.decided(), Lent: k.loan.left(), Outgrown: k.isOutgrown()}, nil
 }

@@ -29,6 +29,8 @@ type holder struct {
 	Node    member.ID      `cbor:"1,keyasint"`
 	Process uint64         `cbor:"2,keyasint"`
 	History member.History `cbor:"3,keyasint"`
+	// Length is the most that the lease which it asks for will last.
+	Length time.Duration `cbor:"30,keyasint,omitempty"`
 }
 
 // leaseList has the last decision, and the time that is left of each lease that may not cover it.
@@ -46,6 +48,8 @@ type progress struct {
 	Decided member.LogIndex `cbor:"3,keyasint"`
 	// Lent is how much longer a cache may go by what the node said before.
 	Lent time.Duration `cbor:"20,keyasint,omitempty"`
+	// Outgrown says that its lease is from before the length rose.
+	Outgrown bool `cbor:"30,keyasint,omitempty"`
 }
 
 // New returns the Keeper of a node that has just started, and serves the other nodes' calls.

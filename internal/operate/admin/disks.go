@@ -83,6 +83,9 @@ func (m *merger) mergeOwnDisk(ctx context.Context) error {
 			return err
 		}
 		err := m.Decisions.MergeInto(m.Ledger, func(source merge.Source, old bool) error {
+			if err := m.noteEarlierLease(ctx, m.Decisions.LeaseLength()); err != nil {
+				return err
+			}
 			source.Awaited = m.awaitsRestore()
 			return m.mergeFile(ctx, merging{Source: source, unrecorded: old})
 		})

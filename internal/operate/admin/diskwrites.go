@@ -1,7 +1,9 @@
 package admin
 
 import (
+	"cmp"
 	"context"
+	"fmt"
 	"time"
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
@@ -9,7 +11,7 @@ import (
 
 // A takedown that has returned must survive the loss of every ledger, and of the disk of the node that answered.
 // So it waits until the file of every member that is up has it. A disk may hang, so after diskPatience two
-// files are enough. The takedown acts whatever the disks do, so in the end it returns without them.
+// files are enough. With fewer, the takedown acts all the same, but its caller is told to repeat it.
 
 const (
 	writeDiskPath    = "/v7/write-disk"
@@ -18,38 +20,53 @@ const (
 	writeDiskTimeout = 5 * time.Second
 )
 
-// writeDisks has the members put all decisions so far in their files.
-func (m *merger) writeDisks(ctx context.Context) {
+// writeDisks has the members put all decisions so far in their files. It fails if too few have.
+func (m *merger) writeDisks(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, writeDiskTimeout)
 	defer cancel()
-	members, up := m.Consensus.Members(), m.Coordinator.View().Up
-	answers := make(chan error, len(members))
-	waiting, written := 0, 0
-	for _, node := range members {
-		if node.ID == m.Self || up.Has(node.ID) {
-			waiting++
-			go func() { answers <- m.writeDiskOf(ctx, node.ID) }()
-		}
+	type answer struct {
+		awaited bool
+		err     error
 	}
+	members, up := m.Consensus.Members(), m.Coordinator.View().Up
+	answers := make(chan answer, len(members))
+	waiting, written, needed := 0, 0, min(enoughDisks, len(members))
+	for _, node := range members { // just after an election, some that are up don't seem so yet
+		awaited := node.ID == m.Self || up.Has(node.ID)
+		if awaited {
+			waiting++
+		}
+		go func() { answers <- answer{awaited, m.writeDiskOf(ctx, node.ID)} }()
+	}
+	var failure error
 	patience := time.After(diskPatience)
-	for waiting > 0 && ctx.Err() == nil {
+	for unanswered := len(members); unanswered > 0 && ctx.Err() == nil; {
 		select {
-		case err := <-answers:
-			waiting--
-			if err == nil {
+		case a := <-answers:
+			unanswered--
+			if a.awaited {
+				waiting--
+			}
+			if a.err == nil {
 				written++
 			}
+			failure = cmp.Or(failure, a.err)
 		case <-patience:
 			patience = nil
 		case <-ctx.Done():
 		}
-		if patience == nil && written >= enoughDisks {
-			return
+		waitedEnough := waiting == 0 || patience == nil
+		if waitedEnough && written >= needed {
+			return nil
+		}
+		if waiting == 0 && !m.Ledger.Has(member.Version7) {
+			break
 		}
 	}
-	if written < enoughDisks && m.Ledger.Has(member.Version7) { // older programs write theirs unasked
-		m.Log.Warn("a takedown is in the ledger, but fewer than two disks have confirmed it", "disks", written)
+	if !m.Ledger.Has(member.Version7) { // older programs write theirs unasked, and confirm nothing
+		return nil
 	}
+	return fmt.Errorf("%d of the %d disks that it needs have it: %w", written, needed, cmp.Or(failure, ctx.Err()))
 }
 
 func (m *merger) writeDiskOf(ctx context.Context, node member.ID) error {

@@ -167,6 +167,8 @@ func (f *follower) mayAnswer(context.Context, time.Time) (vouches bool) {
 
 func (*follower) Left() time.Duration { return time.Second }
 
+func (*follower) AwaitLongerLeases(context.Context) {}
+
 func (f *follower) AwaitTakedown(context.Context) (ids []member.ID, _ error) {
 	f.takedowns.Add(1)
 	f.change(func() { ids = f.lacking })

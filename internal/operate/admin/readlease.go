@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"context"
 	"net/http"
 	"time"
 
@@ -39,6 +40,7 @@ func (h *leaseHandler) setReadLeaseLength(r *http.Request, req api.ReadLease) (a
 	}
 	h.Log.Info("read lease changed", "seconds", req.Length)
 	if next.Outstanding == 0 {
+		h.ReadLease.AwaitLongerLeases(r.Context())
 		return req, nil
 	}
 	if _, err := h.takedowns.awaitTakedown(r.Context()); err != nil {
@@ -51,4 +53,20 @@ func (h *leaseHandler) setReadLeaseLength(r *http.Request, req api.ReadLease) (a
 		return api.ReadLease{}, outcomeUnknown(err)
 	}
 	return req, nil
+}
+
+// noteEarlierLease has takedowns allow for a length that a backup or a disk knows, if a recovery gave nodes up.
+func (m *merger) noteEarlierLease(ctx context.Context, length readlease.Length) error {
+	for {
+		cmd, isNews := readlease.NoteEarlierLength(m.Ledger, m.Consensus.History(), length)
+		if !isNews {
+			return nil
+		}
+		if _, err := m.Commit.Commit(ctx, cmd); err != nil {
+			return outcomeUnknown(err)
+		}
+		if err := m.current(ctx); err != nil {
+			return err
+		}
+	}
 }

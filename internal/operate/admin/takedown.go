@@ -7,8 +7,9 @@ import (
 	"encoding/json"
 	"net/http"
 	"slices"
-	"sync"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/operate/admin/importer"
@@ -26,6 +27,8 @@ type ReadLease interface {
 	// AwaitTakedown returns once every node has the decisions so far, or has run out of lease. It
 	// names the nodes of the last release that have not confirmed them, since those hold no lease.
 	AwaitTakedown(ctx context.Context) (unconfirmed []member.ID, err error)
+	// AwaitLongerLeases gives the nodes a moment to renew their leases, after the length has risen.
+	AwaitLongerLeases(ctx context.Context)
 }
 
 // takedowns waits until a restriction holds on every node.
@@ -67,12 +70,15 @@ func (t *takedowns) onceItHolds(ctx context.Context, reply any) (any, error) {
 }
 
 func (t *takedowns) awaitTakedown(ctx context.Context) (unconfirmed api.Unconfirmed, err error) {
-	var disks sync.WaitGroup
-	defer disks.Wait()
-	disks.Go(func() { t.merger.writeDisks(ctx) })
+	var disks errgroup.Group
+	disks.Go(func() error { return t.merger.writeDisks(ctx) })
 	nodes, err := t.ReadLease.AwaitTakedown(ctx)
+	unwritten := disks.Wait()
 	if err != nil {
 		return unconfirmed, refusal(http.StatusServiceUnavailable, "the change was made, but may not hold on every node yet, so repeat it: %v", err)
+	}
+	if unwritten != nil {
+		return unconfirmed, refusal(http.StatusServiceUnavailable, "the change holds, but would not outlive the loss of the ledgers yet, so repeat it: %v", unwritten)
 	}
 	for _, id := range nodes {
 		unconfirmed.Nodes = append(unconfirmed.Nodes, id.String())

@@ -28,6 +28,7 @@ import (
 	"github.com/wick-cluster/wick/internal/codec"
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/ledger/merge"
+	"github.com/wick-cluster/wick/internal/ledger/readlease"
 	"github.com/wick-cluster/wick/internal/media"
 )
 
@@ -55,6 +56,8 @@ type frame struct {
 	Nonces *ledger.Nonces `cbor:"4,keyasint,omitempty"`
 	// Version is the cluster's at the state's head. Programs of versions 5 and 6 left it out.
 	Version member.Version `cbor:"5,keyasint,omitempty"`
+	// Lease is the length of read leases, which a node that a recovery gives up may still go by.
+	Lease *readlease.Length `cbor:"6,keyasint,omitempty"`
 }
 
 func newFrame(state merge.State, catalog uint64) frame {
@@ -123,6 +126,7 @@ func readOutline(store Store) (o outline, _ error) {
 type summary struct {
 	merge.State
 	nonces ledger.Nonces
+	lease  readlease.Length
 }
 
 // isIn reports whether a ledger has been through all of the frames. A failed read counts as no.
@@ -197,6 +201,9 @@ func (f *File) take(frames []frame) {
 	for _, next := range frames {
 		all.Trail = append(all.Trail, next.State.Trail...)
 		f.catalog, f.version = next.Catalog, next.Version
+		if next.Lease != nil {
+			f.summary.lease = *next.Lease
+		}
 		if next.Nonces != nil {
 			f.summary.nonces = f.summary.nonces.Then(*next.Nonces)
 		}
@@ -235,6 +242,9 @@ func (f *File) Revoked() (ids []string) {
 	}
 	return ids
 }
+
+// LeaseLength is the one that the file had when the node started, or zero.
+func (f *File) LeaseLength() readlease.Length { return f.awaited.lease }
 
 // source gives all that the file holds.
 func (f *File) source() (merge.Source, error) {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/ledger/merge"
+	"github.com/wick-cluster/wick/internal/ledger/readlease"
 	"github.com/wick-cluster/wick/internal/media"
 )
 
@@ -107,7 +108,7 @@ func (f *File) append(view *ledger.View, changed []media.TitleID) error {
 		if err != nil {
 			return err
 		}
-		if len(changed)+len(next.State.Trail)+len(next.State.Credentials) == 0 {
+		if len(changed)+len(next.State.Trail)+len(next.State.Credentials) == 0 && *next.Lease == f.summary.lease {
 			return nil
 		}
 		data := next.encode()
@@ -203,5 +204,6 @@ func lastFrame(view *ledger.View, state merge.State, has summary) (frame, error)
 	nonces, noncesErr := view.Nonces(has.nonces.End())
 	last := newFrame(state, view.CatalogVersion)
 	last.Nonces, last.Version = &nonces, view.Version
+	last.Lease = new(readlease.LengthIn(view))
 	return last, errors.Join(err, noncesErr)
 }

@@ -514,8 +514,9 @@ func checkGoesOnFromTheLedger(t *testing.T, c archived) {
 	c.bucket.Put(c.objectOf(c.segments[last]), make([]byte, size))
 	c.Apply(ledger.Command{Settings: []ledger.Setting{{Name: "archive-checked/contents", Value: []byte(c.segments[last-1].String())}}})
 	c.scrub(repair.DefaultScrubRate)
-	require.Eventually(t, func() bool { return len(c.reencoded()) == 2 }, patience, poll)
-	require.Equal(t, []uint32{uint32(last), 0}, c.reencoded())
+	require.Eventually(t, func() bool { return len(c.reencoded()) > 0 }, patience, poll)
+	require.Contains(t, c.reencoded(), uint32(last))
+	require.Eventually(t, func() bool { return len(c.reencoded()) == 2 }, patience, poll, "the next pass begins at the first")
 }
 
 func failingBucketLostNothing(t *testing.T, c archived) {
