@@ -22,7 +22,7 @@ func (n *node) registerMetrics() (staleEpoch prometheus.Counter) {
 	gauge := func(name, help string, value func() int) {
 		add.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 { return float64(value()) })
 	}
-	gauge("wick_ready", "1 if /readyz answers 200.", func() int { return oneIf(n.unready() == nil) })
+	gauge("wick_ready", "1 if /readyz answers 200.", func() int { return oneIf(n.unreadyForViewers() == nil) })
 	gauge("wick_has_coordinator", "1 if this node hears from a coordinator that has a majority.",
 		func() int { return oneIf(n.demand.View().Coordinator != member.None) })
 	gauge("wick_is_coordinator", "1 on the coordinator.", func() int { return oneIf(n.demand.View().Coordinator == n.Self) })

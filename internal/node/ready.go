@@ -37,6 +37,7 @@ var (
 	errLagging    = errors.New("its ledger lags behind the coordinator's")
 	errDegraded   = errors.New("it keeps answering the coordinator late: check its network, CPU and disk")
 	errSuperseded = errors.New("the cluster went on from another history than this folder's: keep a copy of the folder, empty it but for segments/, and start the node again")
+	errUnrestored = errors.New(`the cluster was recovered, and waits for "wick ledger restore"`)
 	errUnfounded  = errors.New(`it knows no cluster yet: it waits for the other members to call, or for "wick found" if the cluster is new, or for "wick recover" if most folders are lost`)
 )
 
@@ -58,7 +59,16 @@ func (n *node) heartbeat() wire.Holder {
 	return wire.Holder{Disk: n.copies.Disk(), UnderReplicated: n.repairer.UnderReplicated()}
 }
 
-// unready says why the node should get no viewers, or nil if it should.
+// unreadyForViewers says why the node should get no viewers, or nil if it should.
+func (n *node) unreadyForViewers() error {
+	err := n.unready()
+	if err == nil && n.awaitsRestore() {
+		return errUnrestored
+	}
+	return err
+}
+
+// unready says why the node should get neither viewers nor commands, such as the restore that it may await.
 func (n *node) unready() error {
 	switch {
 	case n.leaving.Load():

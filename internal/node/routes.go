@@ -58,7 +58,7 @@ func (n *node) routes() http.Handler {
 	}))
 	mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, r *http.Request) {
 		media.TellOfLease(w, r)
-		n.serveReady(w, media)
+		n.serveReady(w, r, media)
 	})
 	mux.HandleFunc("GET /livez", func(http.ResponseWriter, *http.Request) {}) // for a supervisor, so it needs no majority
 	page.Mount(mux)
@@ -132,8 +132,12 @@ func (n *node) spare() uint64 {
 	return 0
 }
 
-func (n *node) serveReady(w http.ResponseWriter, media *origin.Origin) {
-	if err := n.unready(); err != nil {
+func (n *node) serveReady(w http.ResponseWriter, r *http.Request, media *origin.Origin) {
+	unready := n.unreadyForViewers
+	if r.URL.Query().Get("for") == "commands" {
+		unready = n.unready
+	}
+	if err := unready(); err != nil {
 		media.HandBackAll()
 		sayUnready(w, err)
 		return

@@ -8,7 +8,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/wick-cluster/wick/internal/known"
 	"github.com/wick-cluster/wick/test/rig"
 )
 
@@ -19,8 +18,10 @@ func TestANodeThatAwaitsItsBackupAsksForNoViewers(t *testing.T) {
 	require.Contains(t, recoverAll(t, c), "serves no media")
 	reply := c.Nodes[2].Get("/readyz")
 	require.NoError(t, reply.Err)
-	known.Bug(t, "actual *: 200", func(t require.TestingT) {
-		require.Equal(t, http.StatusServiceUnavailable, reply.Status)
-		require.Contains(t, string(reply.Body), "restore")
-	})
+	require.Equal(t, http.StatusServiceUnavailable, reply.Status)
+	require.Contains(t, string(reply.Body), "restore")
+	require.Contains(t, string(c.Nodes[2].Get("/metrics").Body), "wick_ready 0")
+
+	wick(t, "recover", "--no-backup", "--cluster", clusterFile(c))
+	rig.Await(t, "it asks for viewers", func() bool { return c.Nodes[2].Get("/readyz").Status == http.StatusOK })
 }

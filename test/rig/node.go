@@ -76,11 +76,11 @@ func glance() (context.Context, context.CancelFunc) {
 	return context.WithTimeout(context.Background(), 2*time.Second)
 }
 
-// Ready reports whether /readyz answers 200.
+// Ready reports whether /readyz answers 200, or would but for a backup that the cluster awaits.
 func (n *Node) Ready() bool {
 	ctx, cancel := glance()
 	defer cancel()
-	return n.API.Ready(ctx) == nil
+	return n.API.TakesCommands(ctx) == nil
 }
 
 // Status is the node's status, or the zero value if it gives none.

@@ -66,7 +66,7 @@ func (m *machine) awaitNodes(ctx context.Context, manifest *Manifest) (*api.Clie
 func (m *machine) serves(ctx context.Context, node Node, running int) (token string, err error) {
 	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
 	defer cancel()
-	if err := api.New(node.URL, "").Ready(ctx); err != nil || m.cluster.Machine != nil {
+	if err := api.New(node.URL, "").TakesCommands(ctx); err != nil || m.cluster.Machine != nil {
 		return "", err
 	}
 	token, err = m.cluster.CurrentToken(ctx, node.URL)

@@ -80,6 +80,14 @@ func (c *Client) Ready(ctx context.Context) error {
 	return c.Call(ctx, http.MethodGet, "/readyz", nil, nil)
 }
 
+// commandsProbe is /readyz, but for a recovered cluster that waits for its backup.
+const commandsProbe = "/readyz?for=commands"
+
+// TakesCommands returns nil if the node has caught up, even if it serves no viewers before a restore.
+func (c *Client) TakesCommands(ctx context.Context) error {
+	return c.Call(ctx, http.MethodGet, commandsProbe, nil, nil)
+}
+
 // Status asks for the cluster as the node knows it.
 func (c *Client) Status(ctx context.Context) (Status, error) {
 	return GetStatus.call(ctx, c, None{})

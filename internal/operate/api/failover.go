@@ -96,7 +96,7 @@ func (c *Client) whileAlive(ctx context.Context, node *Client, run func(context.
 func (c *Client) probe(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, frozenAfter)
 	defer cancel()
-	return c.once(ctx, call{method: http.MethodGet, path: "/readyz"}, c.into(nil))
+	return c.once(ctx, call{method: http.MethodGet, path: commandsProbe}, c.into(nil))
 }
 
 // isToBlame reports whether another node might do better. A 503 from one that is ready is the whole cluster's.
@@ -127,7 +127,7 @@ func FindReady(ctx context.Context, servers []string) (found string, ready bool)
 	)
 	for _, server := range servers {
 		probes.Go(func() {
-			err := New(server, "").Ready(ctx)
+			err := New(server, "").TakesCommands(ctx)
 			answers := err == nil || HasStatus(err, http.StatusServiceUnavailable)
 			mu.Lock()
 			defer mu.Unlock()

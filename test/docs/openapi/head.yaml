@@ -18,6 +18,8 @@ paths:
       tags: [Monitoring]
       summary: Says whether the node has caught up and serves
       security: []
+      parameters:
+        - {name: for, in: query, description: With commands a node that only waits for a restore is ready too., schema: {type: string, enum: [commands]}}
       responses:
         "200": {description: It does., content: {text/plain: {}}}
         "503": {description: "It does not, for this reason.", content: {text/plain: {}}}
