@@ -49,6 +49,6 @@ func TestADeletionOutwaitsAnUploadThatIsStoredOverAMinuteLate(t *testing.T) {
 		a.uploads.gotNoAnswer("film")
 		require.Error(t, a.AwaitUploads())
 		time.Sleep(2 * time.Minute) // and the bucket stores it only now
-		known.Bug(t, func(t require.TestingT) { require.Error(t, a.AwaitUploads()) })
+		known.Bug(t, "An error is expected", func(t require.TestingT) { require.Error(t, a.AwaitUploads()) })
 	})
 }
