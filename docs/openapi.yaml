@@ -901,6 +901,7 @@ components:
       properties:
         authority: {type: string}
         grace: {type: number, description: Seconds.}
+        endorsement: {type: string, format: byte, description: 'The outgoing secret''s signature of the authority, for workers that miss the rotation.'}
     BadRow:
       type: object
       description: A row that was left out.
@@ -1507,6 +1508,7 @@ components:
         refusal: {type: string, description: Why no segment can be saved now.}
         closed: {type: boolean, description: New viewers of unsaved titles are refused.}
         evicted: {type: integer, format: int64, description: Segments that only the archive holds.}
+        archive: {type: string, description: The answering node's --archive.}
         archive_fault: {type: string, description: Why some node can't use the archive.}
     RotateRequest:
       type: object

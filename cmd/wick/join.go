@@ -71,7 +71,7 @@ on it. One that was removed joins again, under new ids, once its nodes' folders 
 		if elsewhere && file.Shared {
 			return errors.New(`the machines of this cluster still share one file: run "wick secret rotate" first`)
 		}
-		lacksTLS := false
+		lacksTLS, othersArchive := false, ""
 		// Nodes that have joined start without asking: the cluster may need them for its majority.
 		replacesOne := slices.ContainsFunc(file.Members, func(m member.Member) bool { return slices.Contains(replace, m.ID.String()) })
 		if elsewhere || replacesOne || !listsAll(file, newcomers) || wereRemoved(cmd.Context(), file, cfg, server) {
@@ -92,6 +92,9 @@ on it. One that was removed joins again, under new ids, once its nodes' folders 
 			if lacksTLS && !elsewhere {
 				return errors.New(`nothing was changed, since this node would take tokens in clear that the others refuse: give --tls-cert and --tls-key, or --tls-cert ""`)
 			}
+			if cluster, err := client.Cluster(cmd.Context()); err == nil { // enrol reports a failure
+				othersArchive = cluster.Room.Archive
+			}
 			file.Members, err = enrol(cmd, client, newcomers, replace)
 			if err != nil {
 				return err
@@ -103,6 +106,9 @@ on it. One that was removed joins again, under new ids, once its nodes' folders 
 		if elsewhere {
 			own := clusterfile.MachinePath(cfg.ClusterFile, cfg.Host)
 			command := append([]string{"wick", "up", "--cluster", own, "--host", cfg.Host}, cfg.NodeFlags...)
+			if othersArchive != "" && !flags.Changed("archive") {
+				command = append(command, "--archive", othersArchive)
+			}
 			if lacksTLS {
 				command = append(command, "--tls-cert", "CERT_FILE", "--tls-key", "KEY_FILE")
 			}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/operate/api"
 	"github.com/wick-cluster/wick/internal/operate/clusterfile"
 	"github.com/wick-cluster/wick/internal/sleep"
@@ -99,7 +100,11 @@ func (r *rotation) issue(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if err := r.client.TrustAuthority(ctx, next.Secret.Authority()); err != nil {
+	var endorsement []byte
+	if cluster.Version >= int(member.Version8) { // older nodes refuse it
+		endorsement = r.file.Secret.Endorse(next.Secret.Authority())
+	}
+	if err := r.client.TrustAuthority(ctx, next.Secret.Authority(), endorsement); err != nil {
 		return err
 	}
 	if err := next.Save(r.path); err != nil {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
+	"github.com/wick-cluster/wick/internal/dispatch/directory"
 	"github.com/wick-cluster/wick/internal/operate/admin"
 	"github.com/wick-cluster/wick/internal/operate/admin/starts"
 	"github.com/wick-cluster/wick/internal/operate/api"
@@ -45,7 +46,7 @@ func (n *node) routes() http.Handler {
 		ReadLease: stoppingLease{n.readLease, n.leaving.Load}, MayAnswer: n.mayAnswer,
 		Scratch: filepath.Join(n.Dir, scratchDir), SourcePrefixes: n.SourcePrefixes,
 		EverStored: n.copies.EverStored, ProbeTracks: n.pool.ProbeTracks, Variant: n.encoder.Variant,
-		UnlistedFolder: n.archive.Unlisted, TryArchive: n.archive.Try, Archive: n.archive, Decisions: n.decisions,
+		ArchiveLocation: n.Archive, UnlistedFolder: n.archive.Unlisted, TryArchive: n.archive.Try, Archive: n.archive, Decisions: n.decisions,
 		Remains: n.remains, Process: n.describe, Restart: func() { n.halt(ErrRestart) }, Found: n.found, AcceptLoss: n.acceptLoss,
 	})
 	n.spawn(n.sendWebhooks, operators.Run)
@@ -61,6 +62,7 @@ func (n *node) routes() http.Handler {
 		n.serveReady(w, r, media)
 	})
 	mux.HandleFunc("GET /livez", func(http.ResponseWriter, *http.Request) {}) // for a supervisor, so it needs no majority
+	mux.HandleFunc("GET "+directory.SuccessionsPath, n.serveSuccessions)
 	page.Mount(mux)
 	mux.HandleFunc("/", page.NotFound)
 	return refuseParentSteps(mux)

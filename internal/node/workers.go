@@ -2,6 +2,8 @@ package node
 
 import (
 	"context"
+	"encoding/json"
+	"net/http"
 	"slices"
 	"time"
 
@@ -46,6 +48,12 @@ func (n *node) directory() directory.Directory {
 		}
 	}
 	return d
+}
+
+func (n *node) serveSuccessions(w http.ResponseWriter, _ *http.Request) {
+	w.Header().Set("Content-Type", "application/json")
+	w.Header().Set("Cache-Control", "no-store")
+	_ = json.NewEncoder(w).Encode(admin.Successions(n.ledger)) // the worker asks again
 }
 
 // grantWorker judges a worker's token. A refusal ends the worker, so only a ledger that is proved current gives one.

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -159,4 +160,10 @@ func TestAClusterSaysWhatIsLeftInTheFolderOfAnother(t *testing.T) {
 
 	original.erases("t00001")
 	clone.erases("t00001")
+}
+
+func TestAMachineThatJoinsIsToldToGiveTheOthersArchive(t *testing.T) {
+	s := newShelf(t, newBucket(t, 0), location)
+	advice, _ := rig.Run(t, rig.Binary(t), "join", "--remote", "--host", "127.0.0.9", "--port", strconv.Itoa(rig.Ports(t)), "--cluster", filepath.Join(s.Dir, local.ClusterFileName))
+	require.Contains(t, advice, "--archive "+location)
 }

@@ -75,7 +75,7 @@ func TestARotationTakesAlongANodeThatMissedAnEarlierOne(t *testing.T) {
 	// An interrupted rotation has restarted n1 and n2, but not n3.
 	next := *file
 	next.Secrets = file.Rotated()
-	require.NoError(t, file.Client(c.Nodes[0].URL, "").TrustAuthority(t.Context(), next.Secret.Authority()))
+	require.NoError(t, file.Client(c.Nodes[0].URL, "").TrustAuthority(t.Context(), next.Secret.Authority(), nil))
 	require.NoError(t, next.Save(clusterFile(c)))
 	for _, n := range c.Nodes[:2] {
 		n.Kill()

@@ -11,7 +11,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/wick-cluster/wick/internal/known"
 	"github.com/wick-cluster/wick/internal/node/local"
 	"github.com/wick-cluster/wick/test/rig"
 )
@@ -47,5 +46,5 @@ func TestAWorkerThatSleptThroughARotationWorksOn(t *testing.T) {
 	said := func(text string) bool { return strings.Contains(worker.Log()[before:], text) }
 	worker.Send(syscall.SIGCONT)
 	rig.Await(t, "the worker meets a member", func() bool { return said(isBack) || said(isLost) })
-	known.Bug(t, "Should be false", func(t require.TestingT) { require.False(t, said(isLost)) })
+	require.False(t, said(isLost))
 }

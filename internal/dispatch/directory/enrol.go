@@ -28,6 +28,9 @@ const (
 	maxEnrolment    = 4 << 20
 )
 
+// SuccessionsPath is where a member lists the rotations of the secret, on its public port.
+const SuccessionsPath = "/.well-known/wick-authorities"
+
 // ErrRefused means that a member which is current does not know a worker's token.
 var ErrRefused = errors.New("the cluster refuses the token: it was revoked, or is not a worker's")
 

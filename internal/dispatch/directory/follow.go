@@ -43,7 +43,9 @@ type FollowConfig struct {
 	Signer    member.ID // of the worker's present certificate
 	// Locate finds a member by the URL that the worker joined by, in case all that it knows have been replaced.
 	Locate func(context.Context) (member.Member, error)
-	Log    *slog.Logger
+	// Successions asks a member for the rotations of the secret. Its answer needs no trust.
+	Successions func(context.Context, member.Member) []peer.Succession
+	Log         *slog.Logger
 }
 
 // Follower keeps a worker's directory and certificate current.
@@ -76,6 +78,14 @@ func (f *Follower) adopt(d *Directory) {
 	f.Net.SetMembers(d.Members)
 	f.Net.SetTrust(peer.Trust{Authorities: d.Authorities})
 	f.directory.Store(d)
+}
+
+func (f *Follower) adoptAuthorities(trusted []peer.Authority) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	d := *f.directory.Load()
+	d.Authorities = trusted
+	f.adopt(&d)
 }
 
 // Authorities are those that the worker trusts now, oldest first.
@@ -230,7 +240,7 @@ func (f *Follower) keepCertified(ctx context.Context) error {
 }
 
 // missedARotation reports whether the cluster has moved to another authority while the worker was away.
-// Nothing that it trusts can vouch for that one, so only a new token lets it in again.
+// Nothing that it trusts has vouched for that one, as after a lost cluster file, so only a new token lets it in again.
 func (f *Follower) missedARotation() bool {
 	estranged := 0
 	for _, since := range f.untrusted {
@@ -297,6 +307,13 @@ func (f *Follower) renew(ctx context.Context, at member.Member) error {
 	applicant := f.Applicant
 	applicant.Authorities = f.Authorities()
 	credential, d, err := applicant.Enrol(ctx, at)
+	if errors.Is(err, ErrUntrusted) && f.Successions != nil {
+		applicant.Authorities = peer.WithSuccessors(applicant.Authorities, f.Successions(ctx, at))
+		credential, d, err = applicant.Enrol(ctx, at)
+		if err == nil {
+			f.adoptAuthorities(d.Authorities)
+		}
+	}
 	if errors.Is(err, ErrUntrusted) {
 		f.untrusted[at.ID] = cmp.Or(f.untrusted[at.ID], time.Now())
 	} else {

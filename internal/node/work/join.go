@@ -3,8 +3,10 @@ package work
 import (
 	"context"
 	"crypto/tls"
+	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"net/http"
 	"os"
@@ -85,7 +87,7 @@ func enrol(ctx context.Context, cfg Config, applicant directory.Applicant, locat
 		return nil, err
 	}
 	cfg.Log = cfg.Log.With("node", net.Self())
-	cluster := directory.Follow(directory.FollowConfig{Net: net, Applicant: applicant, Signer: at.ID, Locate: cfg.locate, Log: cfg.Log}, first)
+	cluster := directory.Follow(directory.FollowConfig{Net: net, Applicant: applicant, Signer: at.ID, Locate: cfg.locate, Successions: cfg.successions, Log: cfg.Log}, first)
 	return &session{
 		Config: cfg, net: net, cluster: cluster, members: &rendezvous.Nodes{Net: net, Up: cluster.Up}, metrics: prometheus.NewRegistry(),
 	}, nil
@@ -145,6 +147,28 @@ func memberAt(ctx context.Context, url string) (member.Member, error) {
 		return member.Member{}, fmt.Errorf("%s answers %s", url, reply.Status)
 	}
 	return member.Member{}, fmt.Errorf("%s answers %s: %w", url, reply.Status, errNoMember)
+}
+
+// successions asks a member, or one of the URLs that the worker joined by. A failure gives none, and the worker asks again.
+func (c Config) successions(ctx context.Context, at member.Member) (all []peer.Succession) {
+	const maxReply = 1 << 20
+	ctx, cancel := context.WithTimeout(ctx, othersWithin)
+	defer cancel()
+	url := at.URL
+	if url == "" || rand.N(2) == 0 { // a member's own URL may be out of reach
+		url = c.Join[rand.N(len(c.Join))]
+	}
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, strings.TrimSuffix(url, "/")+directory.SuccessionsPath, nil)
+	if err != nil {
+		return nil
+	}
+	reply, err := http.DefaultClient.Do(request)
+	if err != nil {
+		return nil
+	}
+	defer reply.Body.Close()
+	_ = json.NewDecoder(io.LimitReader(reply.Body, maxReply)).Decode(&all) // each is checked by its signature
+	return all
 }
 
 // hostname lets an operator find the machine of a worker that status names.

@@ -76,6 +76,8 @@ type Config struct {
 	Roster      Roster
 	Suspects    func() []media.TitleID // the titles that may have wrong bytes
 	Scratch     string                 // a folder in which to unpack a backup
+	// ArchiveLocation is where this node evicts to, if it does.
+	ArchiveLocation string
 	// UnlistedFolder gives the archive of this node, as long as the ledger knows nothing of it.
 	UnlistedFolder func() *ledger.Archive
 	TryArchive     func(context.Context) error

@@ -30,6 +30,14 @@ func Authorities(l *ledger.Ledger) (trusted []peer.Authority) {
 	return trusted
 }
 
+const successionsSetting = "successions/v1"
+
+// Successions lists the rotations that the outgoing secret has signed, oldest first.
+func Successions(l *ledger.Ledger) (all []peer.Succession) {
+	_ = readSetting(l, successionsSetting, &all) // only this file writes it
+	return all
+}
+
 // secretHandler takes the cluster through a rotation of its secret.
 type secretHandler struct {
 	*decider
@@ -57,6 +65,12 @@ func (h *secretHandler) trustAuthority(r *http.Request, req api.AuthorityRequest
 		for _, authority := range []peer.Authority{h.Net.Authority(), req.Authority} {
 			if !slices.Contains(trusted, authority) {
 				trusted = append(trusted, authority)
+			}
+		}
+		for _, from := range trusted { // there are several if a rotation was left unfinished
+			if next := (peer.Succession{From: from, To: req.Authority, Signature: req.Endorsement}); next.IsGenuine() {
+				h.restOn(cmd, successionsSetting)
+				cmd.Settings = append(cmd.Settings, jsonSetting(successionsSetting, append(Successions(h.Ledger), next)))
 			}
 		}
 		tokens, err := h.adminTokens()

@@ -111,7 +111,7 @@ func (h *statusHandler) cluster(r *http.Request) (api.Cluster, error) {
 		Failures:      []api.Failure{},
 		Room: api.Room{
 			Bytes: room.Bytes, Lasts: int64(room.Lasts.Seconds()), Refusal: room.Refusal, Closed: room.Closed,
-			Evicted: h.Ledger.Evicted(), ArchiveFault: room.ArchiveFault,
+			Evicted: h.Ledger.Evicted(), Archive: h.ArchiveLocation, ArchiveFault: room.ArchiveFault,
 		},
 	}
 	if err != nil {

@@ -73,14 +73,16 @@ type TokenHint struct {
 type AuthorityRequest struct {
 	Authority peer.Authority `json:"authority"`
 	Grace     float64        `json:"grace,omitempty"` // seconds
+	// Endorsement is the outgoing secret's signature of the authority, for workers that miss the rotation.
+	Endorsement []byte `json:"endorsement,omitempty"`
 }
 
 // TrustAuthority has every node accept the certificates of a further authority.
-func (c *Client) TrustAuthority(ctx context.Context, next peer.Authority) error {
-	return TrustAuthority.do(ctx, c, AuthorityRequest{Authority: next})
+func (c *Client) TrustAuthority(ctx context.Context, next peer.Authority, endorsement []byte) error {
+	return TrustAuthority.do(ctx, c, AuthorityRequest{Authority: next, Endorsement: endorsement})
 }
 
 // KeepAuthority ends all authorities but one, and then rotates the admin token and the signing keys.
 func (c *Client) KeepAuthority(ctx context.Context, only peer.Authority, grace time.Duration) error {
-	return KeepAuthority.do(ctx, c, AuthorityRequest{only, grace.Seconds()})
+	return KeepAuthority.do(ctx, c, AuthorityRequest{Authority: only, Grace: grace.Seconds()})
 }

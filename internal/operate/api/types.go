@@ -115,6 +115,7 @@ type Room struct {
 	Refusal      string `json:"refusal,omitempty"`       // why no segment can be saved now
 	Closed       bool   `json:"closed,omitempty"`        // new viewers of unsaved titles are refused
 	Evicted      uint64 `json:"evicted,omitempty"`       // segments that only the archive holds
+	Archive      string `json:"archive,omitempty"`       // the answering node's --archive
 	ArchiveFault string `json:"archive_fault,omitempty"` // why some node can't use the archive
 }
 
