@@ -375,6 +375,7 @@ func TestATakedownWaitsForALongLeaseThatWasSinceShortened(t *testing.T) {
 	simulate(t, member.Newest, func(t *testing.T, c *cluster) {
 		long := Length{Current: DefaultLength}.ChangedTo(10 * time.Minute)
 		c.commit(ledger.Command{Settings: []ledger.Setting{long.Setting()}})
+		c.nodes[2].AwaitLongerLeases(t.Context())
 		c.cut(5)
 		c.commit(ledger.Command{Settings: []ledger.Setting{long.ChangedTo(time.Minute).ChangedTo(MinLength).Setting()}})
 		time.Sleep(5 * time.Minute)

@@ -77,6 +77,9 @@ func (t *takedowns) awaitTakedown(ctx context.Context) (unconfirmed api.Unconfir
 	if err != nil {
 		return unconfirmed, refusal(http.StatusServiceUnavailable, "the change was made, but may not hold on every node yet, so repeat it: %v", err)
 	}
+	if unwritten != nil { // perhaps for an election, which the wait for the leases has outlasted
+		unwritten = t.merger.writeDisks(ctx)
+	}
 	if unwritten != nil {
 		return unconfirmed, refusal(http.StatusServiceUnavailable, "the change holds, but would not outlive the loss of the ledgers yet, so repeat it: %v", unwritten)
 	}
