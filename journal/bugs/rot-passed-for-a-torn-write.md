@@ -7,5 +7,11 @@
 - **Why it is safe:** A restored write is whole and was meant to be made, acknowledged or not. A torn write with a torn shadow was never synced.
 - **Test:** `TestRotInTheLastRecordsIsNoTornWrite`.
 - **Cost:** One more block and one more system call for each write. Older releases take shadows for the remains of a torn write.
-- **What is left:** Damage to both a record and its shadow, with the extent lost as well.
-- **Rejected by reasoning:** Syncing the extent every time doubles each commit's wait for the disk. Taking every torn write for rot would leave no witness after a power cut.
+- **Rejected by reasoning:** Taking every torn write for rot would leave no witness after a power cut.
+
+## A record and its shadow both rot
+- **Found by:** a review of this entry, by a model. The test zeroes both and cuts the power, and the log opened as intact without an acknowledged entry.
+- **Cause:** Whatever one sync writes can also be left, in any part, by a power cut during it. So no number of shadows tells all rot from a torn write. Only something that is written after the sync can.
+- **Fix:** The extent is synced after every record, before that is acknowledged. We had first rejected this for its cost. Shadows stay, since they mend a record where the extent only reports it.
+- **Test:** `TestRotInTheLastRecordAndItsShadowIsNoTornWrite`.
+- **Cost:** Each write of the log waits for two syncs: 188 µs in place of 94, on a virtual SSD. Entries that come meanwhile share the next write.

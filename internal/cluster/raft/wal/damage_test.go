@@ -180,3 +180,22 @@ func TestACrashWhileRotIsCutOffLeavesNoWitness(t *testing.T) {
 		require.False(t, intact, "after %d steps", steps)
 	}
 }
+
+func TestRotInTheLastRecordAndItsShadowIsNoTornWrite(t *testing.T) {
+	mem := vfs.NewCrashableMem()
+	l, err := Open(mem, "/", 1<<20)
+	require.NoError(t, err)
+	defer l.Close()
+	for index := uint64(1); index <= 5; index++ {
+		began := max(l.current().size, fileHeader)
+		require.NoError(t, l.Write(Batch{State: State{Intact: true}, Prev: Position{Index: index - 1, Term: min(index-1, 1)}, Entries: []Entry{{Index: index, Term: 1}}}))
+		cut := mem.CrashClone(vfs.CrashCloneCfg{})
+		file, err := cut.OpenReadWrite(l.path(l.current().number), vfs.WriteCategoryUnspecified)
+		require.NoError(t, err)
+		_, err = file.WriteAt(make([]byte, l.shadow.to-began), int64(began))
+		require.NoError(t, err)
+		require.NoError(t, file.Close())
+		_, intact := opened(t, cut)
+		require.False(t, intact, "entry %d is lost unnoticed", index)
+	}
+}

@@ -9,7 +9,7 @@ import (
 
 // extentName is a file that says how far the log has reached. Records that are lost from the end
 // leave no other trace: zeros there look like room, and a bad record like a torn write. The file is
-// written after each sync and is not synced itself, so a power cut may leave it short, but never long.
+// synced after each record, before that is acknowledged. So it covers all that anyone relies on, and is never long.
 const extentName = "extent"
 
 // extent is the end of a record. On disk it is the two numbers and their checksum, which covers

@@ -9,8 +9,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// A last record that has rotted looks like a torn one, and after a power cut the extent may not
-// tell them apart. So each write also puts a shadow of itself further on in the same file, under the
+// A last record that has rotted looks like a torn one, and the extent that tells them apart may
+// be damaged too. So each write also puts a shadow of itself further on in the same file, under the
 // same sync. The log overwrites old shadows as it grows. A shadow says where its write began, which
 // shows that all before was synced, and it can stand in for that write, whether torn or rotten.
 //
@@ -19,7 +19,7 @@ import (
 const (
 	sector = 512
 	block  = 4 << 10 // what a disk may lose at once
-	// maxShadowed is the largest write that has a shadow. A larger one has the extent synced instead.
+	// maxShadowed is the largest write that has a shadow.
 	maxShadowed = 64 << 10
 	offsetSize  = 8
 )

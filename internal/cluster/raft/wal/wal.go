@@ -1,7 +1,9 @@
 // Package wal keeps a node's Raft log, vote and membership on disk.
 //
 // A Write is one checksummed record and one fdatasync, so it survives a power cut whole or not at
-// all. Segment files are filled with zeros before they are needed: overwriting allocated blocks
+// all. A second sync then notes that it was finished (extent.go).
+//
+// Segment files are filled with zeros before they are needed: overwriting allocated blocks
 // spares each sync a commit of the filesystem's journal, which would wait for every other writer
 // on the disk. Nothing is ever rewritten in place; a later record overrides an earlier one.
 package wal
@@ -136,7 +138,7 @@ func (l *Log) Write(batches ...Batch) error {
 		return fmt.Errorf("write the log: %w", err)
 	}
 	// An extent that is short only hides rot, which is no reason to refuse a write.
-	if l.writeExtent(extent{current.number, uint64(current.size + size)}) == nil && size > maxShadowed {
+	if l.writeExtent(extent{current.number, uint64(current.size + size)}) == nil {
 		_ = l.extent.SyncData()
 	}
 
