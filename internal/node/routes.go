@@ -47,7 +47,7 @@ func (n *node) routes() http.Handler {
 		Scratch: filepath.Join(n.Dir, scratchDir), SourcePrefixes: n.SourcePrefixes,
 		EverStored: n.copies.EverStored, ProbeTracks: n.pool.ProbeTracks, Variant: n.encoder.Variant,
 		ArchiveLocation: n.Archive, UnlistedFolder: n.archive.Unlisted, TryArchive: n.archive.Try, Archive: n.archive, Decisions: n.decisions,
-		Remains: n.remains, Process: n.describe, Restart: func() { n.halt(ErrRestart) }, Found: n.found, AcceptLoss: n.acceptLoss,
+		Superseded: n.consensus.Superseded, Remains: n.remains, Process: n.describe, Restart: func() { n.halt(ErrRestart) }, Found: n.found, AcceptLoss: n.acceptLoss,
 	})
 	n.spawn(n.sendWebhooks, operators.Run)
 	mux.Handle("/api/", operators)

@@ -12,6 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wick-cluster/wick/internal/known"
 	"github.com/wick-cluster/wick/test/rig"
 )
 
@@ -54,4 +55,22 @@ func TestANodeThatStartsWhileItsCopiesAreAwayIsNotClearOfATitle(t *testing.T) {
 	restartAfter(func() { require.NoError(t, errors.Join(os.RemoveAll(segments), os.Rename(away, segments))) })
 	require.Contains(t, c.Wick(command...), "The last copy is gone")
 	require.False(t, n.Holds(key, digest))
+}
+
+func TestADeletionKnowsOfACopyOfAFolder(t *testing.T) {
+	rig.Parallel(t)
+	c := rig.Up(t, rig.Options{})
+	key := c.NewTitle()
+	digest := c.Nodes[0].Segment(key).Whole(t)
+	n := c.Nodes[slices.IndexFunc(c.Nodes, func(n *rig.Node) bool { return n.Holds(key, digest) })]
+	segments, snapshot := filepath.Join(n.Data, "segments"), filepath.Join(n.Data, "snapshot")
+	c.Restart(func() { rig.Run(t, "cp", "-a", segments, snapshot) })
+	said := c.Wick("catalog", "delete", string(key.Title), "--yes", "--wait")
+	known.Bug(t, "should not contain", func(t require.TestingT) { require.NotContains(t, said, "The last copy is gone") })
+
+	c.Restart(func() {
+		require.NoError(t, errors.Join(os.RemoveAll(segments), os.Rename(snapshot, segments)))
+		require.True(t, n.Holds(key, digest))
+	})
+	rig.Await(t, "the copy is erased once it is put back", func() bool { return !n.Holds(key, digest) })
 }

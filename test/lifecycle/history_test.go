@@ -16,6 +16,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/wick-cluster/wick/internal/known"
 	"github.com/wick-cluster/wick/internal/node/local"
 	"github.com/wick-cluster/wick/internal/operate/api"
 	"github.com/wick-cluster/wick/internal/operate/clusterfile"
@@ -215,4 +216,16 @@ func TestANodeTakesItsIDBackFromATwinThatRanWhileItWasFrozen(t *testing.T) {
 	saved.AwaitRepair(coordinator)
 	c.Coordinator()
 	saved.ServedBy(frozen)
+}
+
+func TestWipedFoundersOfAGrownClusterAreNotFoundedAgain(t *testing.T) {
+	rig.Parallel(t)
+	c := rig.Up(t, rig.Options{})
+	old := filepath.Join(t.TempDir(), local.ClusterFileName)
+	rig.Run(t, "cp", clusterFile(c), old)
+	wick(t, "join", "--remote", "--host", "127.0.0.9", "--port", fmt.Sprint(rig.Ports(t)), "--cluster", clusterFile(c))
+	rig.Run(t, "cp", old, clusterFile(c))
+	wipe(t, c.Nodes, "")
+	err := rig.Command(rig.Binary(t), "found", "--cluster", old).Run()
+	known.Bug(t, "An error is expected", func(t require.TestingT) { require.Error(t, err) })
 }

@@ -4,6 +4,7 @@ package lifecycle
 
 import (
 	"net/http"
+	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -42,4 +43,37 @@ func TestATakedownOutwaitsALongLeaseThatWasLostWithEveryFolder(t *testing.T) {
 
 func TestATakedownOutwaitsALongLeaseThatWasLostWithEveryLedger(t *testing.T) {
 	require.Equal(t, http.StatusServiceUnavailable, takeDownWithout(t, "50s", "raft", "ledger"))
+}
+
+// playsAfterGivingUp recovers a cluster without the only node that knows of a withdrawal, and restores an older
+// backup. It returns that node, which is down, and a function that says whether the title plays.
+func playsAfterGivingUp(t *testing.T) (givenUp *rig.Node, plays func() bool) {
+	c := rig.Up(t, rig.Options{})
+	id, backup := string(c.NewTitle().Title), filepath.Join(t.TempDir(), "backup")
+	c.Wick("lease", "3s")
+	c.Wick("ledger", "backup", backup)
+	c.Wick("catalog", "withdraw", id)
+	givenUp = c.Nodes[2]
+	givenUp.Kill()
+	wipe(t, c.Nodes[:2], "")
+	wick(t, "recover", "--accept-loss", "--without", givenUp.ID, "--cluster", clusterFile(c))
+	wick(t, "ledger", "restore", backup, "--cluster", clusterFile(c))
+	plays = func() bool { return c.Nodes[0].Get("/titles/"+id+"/master.m3u8").Status != http.StatusNotFound }
+	require.True(t, plays())
+	return givenUp, plays
+}
+
+func TestAGivenUpNodeThatReturnsHandsOverItsTakedowns(t *testing.T) {
+	rig.Parallel(t)
+	givenUp, plays := playsAfterGivingUp(t)
+	givenUp.Start()
+	rig.Await(t, "the title is withdrawn again", func() bool { return !plays() })
+}
+
+func TestATakedownOutlivesAGivenUpNodeThatIsEmptiedBeforeItReturns(t *testing.T) {
+	rig.Parallel(t)
+	givenUp, plays := playsAfterGivingUp(t)
+	wipe(t, []*rig.Node{givenUp}, "")
+	rig.Await(t, "it has caught up", givenUp.Ready)
+	known.Bug(t, "Should be false", func(t require.TestingT) { require.False(t, plays()) })
 }

@@ -76,6 +76,8 @@ type Config struct {
 	Roster      Roster
 	Suspects    func() []media.TitleID // the titles that may have wrong bytes
 	Scratch     string                 // a folder in which to unpack a backup
+	// Superseded reports whether the cluster has gone on in another history than this node's.
+	Superseded func() bool
 	// ArchiveLocation is where this node evicts to, if it does.
 	ArchiveLocation string
 	// UnlistedFolder gives the archive of this node, as long as the ledger knows nothing of it.
@@ -135,6 +137,7 @@ func (h *Handler) Run(ctx context.Context) {
 	var tasks sync.WaitGroup
 	tasks.Go(func() { h.signer.drawFirstKey(ctx) })
 	tasks.Go(func() { h.merger.keepDecisions(ctx) })
+	tasks.Go(func() { h.merger.mergeGivenUpDisks(ctx) })
 	tasks.Wait()
 }
 

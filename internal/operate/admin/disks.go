@@ -77,13 +77,15 @@ func (m *merger) awaitOwnDisk() error {
 }
 
 // mergeOwnDisk returns nil once the ledger has all of this node's file.
-func (m *merger) mergeOwnDisk(ctx context.Context) error {
+func (m *merger) mergeOwnDisk(ctx context.Context) error { return m.mergeDisk(ctx, m.Decisions) }
+
+func (m *merger) mergeDisk(ctx context.Context, file *decisions.File) error {
 	for {
 		if err := m.current(ctx); err != nil {
 			return err
 		}
-		err := m.Decisions.MergeInto(m.Ledger, func(source merge.Source, old bool) error {
-			if err := m.noteEarlierLease(ctx, m.Decisions.LeaseLength()); err != nil {
+		err := file.MergeInto(m.Ledger, func(source merge.Source, old bool) error {
+			if err := m.noteEarlierLease(ctx, file.LeaseLength()); err != nil {
 				return err
 			}
 			source.Awaited = m.awaitsRestore()
@@ -130,6 +132,7 @@ func (m *merger) mergeFile(ctx context.Context, file merging) error {
 }
 
 func (m *merger) serveDiskToPeers() {
+	peer.HandleCall(m.Net, readDiskPath, m.readOwnDisk)
 	peer.HandleCall(m.Net, mergeDiskPath, func(_ context.Context, _ member.ID, _ struct{}) (struct{}, error) {
 		return struct{}{}, m.awaitOwnDisk()
 	})
