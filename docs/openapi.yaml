@@ -1493,6 +1493,7 @@ components:
         unkeyed: {type: array, items: {type: string}, description: 'Lists the restored titles whose content keys this cluster can''t read, up to 1,000.'}
         disputed: {type: array, items: {type: string}, description: Lists the titles that the status names as disputed after the restore.}
         disputed_settings: {type: array, items: {type: string}, description: 'Lists the webhooks and profiles that the cluster and the backup had each changed, in an unknown order.'}
+        removed_nodes: {type: array, items: {type: string}, description: 'Lists the members that now leave the cluster, since the backup has removed their ids.'}
         unsearched: {type: string, description: 'Says why the archive could not be listed for segments that were evicted after the backup, or why another cluster''s objects could not be copied.'}
         new_token: {type: boolean, description: And `new_keys` say that the backup had later rotations.}
         new_keys: {type: boolean}

@@ -45,3 +45,7 @@ already uses that when it is given.
 
 An operator can also still run `wick found` on wiped founders that are cut off from the rest. Status then names the split
 when the two sides meet.
+`TestWipedFoundersOfAGrownClusterAreNotFoundedAgain` shows it. The file that `wick join` has updated already makes
+the command refuse, since it lists machines that don't answer. A mark that `wick found` writes into the file would add only
+the copies from between the founding and the first join. A copy from before is a new cluster's in every byte. We did not
+build the mark, which would also refuse an operator who wipes a trial and founds it again.

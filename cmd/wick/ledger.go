@@ -178,6 +178,7 @@ func runRestore(cmd *cobra.Command, args []string, client *api.Client) error {
 	list(result.LostTokens, "These title tokens may have been revoked after the backup, and do not work. Create them again if they are needed")
 	say(result.NewToken, `The admin token has changed: "wick token show" gives it.`)
 	say(result.NewKeys, `The signing keys are now the backup's: "wick keys list --secrets" gives them.`)
+	say(len(result.RemovedNodes) > 0, `The backup has removed %s, which will now leave the cluster. To keep such a machine, add it again with "wick join".`, names(result.RemovedNodes, false))
 	say(result.Unsearched != "", "Some archived segments may not be restored: %s. Mend that, and restore again.", result.Unsearched)
 	say(result.Reopened, "The cluster serves media again.")
 	if result.Conflicts > 0 {

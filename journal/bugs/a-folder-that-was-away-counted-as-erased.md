@@ -23,4 +23,4 @@
 
 **Cost.** One flag, one route and a field. After a disk is replaced, `--wait` fails until the flag is given once, also for titles that were imported later. A program that polls `revisions` must read `lost_folders` too.
 
-**Still open.** A folder that went under 0.3 has no name, so no fix can know of it. The list is also lost with every ledger (`TestALostFolderIsRememberedThoughEveryLedgerIsLost`). No attempt was made to carry it in backups or on the other disks. A copy of a folder, such as a snapshot, has the same name, and is erased only at the first survey after it is put back.
+**Still open.** A folder that went under 0.3 has no name, so no fix can know of it. The list is also lost with every ledger (`TestALostFolderIsRememberedThoughEveryLedgerIsLost`). No attempt was made to carry it in backups or on the other disks. A copy of a folder, such as a snapshot, has the same name, and is erased only at the first survey after it is put back: `TestADeletionKnowsOfACopyOfAFolder`. Copying a folder changes nothing in it, so the cluster is in the same state with a snapshot as without, and could only refuse every `--wait`.

@@ -119,6 +119,11 @@ func (m *merger) settle(name string, joined merge.Value[merge.Secret], result *a
 	if _, token, isNamed := parseNamedSetting(name); isNamed && present != nil && setting.Value == nil {
 		result.Revoked = append(result.Revoked, token)
 	}
+	for _, node := range m.Consensus.Members() {
+		if name == ledger.Revoke(node.ID).Name && present == nil {
+			result.RemovedNodes = append(result.RemovedNodes, node.ID.String())
+		}
+	}
 	if name == tokenSetting && !m.givesAdminToken(setting) {
 		_, setting = m.drawToken(nil)
 	}

@@ -261,6 +261,8 @@ type RestoreResult struct {
 	Disputed []string `json:"disputed,omitempty"`
 	// DisputedSettings lists the webhooks and profiles that the cluster and the backup had each changed, in an unknown order.
 	DisputedSettings []string `json:"disputed_settings,omitempty"`
+	// RemovedNodes lists the members that now leave the cluster, since the backup has removed their ids.
+	RemovedNodes []string `json:"removed_nodes,omitempty"`
 	// Unsearched says why the archive could not be listed for segments that were evicted after the backup, or why
 	// another cluster's objects could not be copied.
 	Unsearched string `json:"unsearched,omitempty"`

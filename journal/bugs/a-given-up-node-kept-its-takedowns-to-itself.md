@@ -1,0 +1,15 @@
+# A given-up node kept its takedowns to itself
+
+**Found by** an independent test of the operator's tools, by a model.
+
+**How it showed.** A node that a recovery had given up came back with the only record of a withdrawal. The title played on, and did so for good once the node was emptied.
+
+**Cause.** Each node merged only its own file, and a node in a superseded history can commit nothing.
+
+**Fix.** The coordinator reads the file of any member that says it was superseded, and merges it like its own. A node that is no member any more is not trusted with that.
+
+**Test.** `TestAGivenUpNodeThatReturnsHandsOverItsTakedowns`.
+
+**Cost.** One call between nodes. The operator can't discard such a node's decisions once it has returned.
+
+**Still open.** A folder that is emptied before it has met the cluster takes the last record with it, and nothing is left to read: `TestATakedownOutlivesAGivenUpNodeThatIsEmptiedBeforeItReturns`.
