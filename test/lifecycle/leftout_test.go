@@ -50,7 +50,6 @@ func TestATakedownOutwaitsALongLeaseThatWasLostWithEveryLedger(t *testing.T) {
 func playsAfterGivingUp(t *testing.T) (givenUp *rig.Node, plays func() bool) {
 	c := rig.Up(t, rig.Options{})
 	id, backup := string(c.NewTitle().Title), filepath.Join(t.TempDir(), "backup")
-	c.Wick("lease", "3s")
 	c.Wick("ledger", "backup", backup)
 	c.Wick("catalog", "withdraw", id)
 	givenUp = c.Nodes[2]
