@@ -61,7 +61,9 @@ func (h *nodeHandler) removeNode(r *http.Request) (api.None, error) {
 		_, err = h.submit(r.Context(), func(cmd *ledger.Command) error { return h.signer.addKeyRotation(cmd, api.DefaultKeyGrace) })
 	}
 	if err == nil {
-		h.merger.writeDisks(r.Context())
+		if err := h.merger.writeDisks(r.Context()); err != nil { // this node may be the one that has just left
+			h.Log.Warn("a removal is in the ledger, but not known to be on enough disks", "error", err)
+		}
 	}
 	return reply, err
 }
