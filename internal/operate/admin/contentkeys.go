@@ -87,6 +87,9 @@ func (k *contentKeys) keysFor(ctx context.Context, request *protect.Request, ids
 		present, unreadable := k.vault.Unwrap(wrapped[i])
 		switch {
 		case unreadable == nil && request.IsMetBy(id, present):
+			if !dryRun {
+				fetching.Go(func() error { return keyServerFault(request.ConfirmAccount(ctx, id, present)) })
+			}
 		case dryRun:
 			wrapped[i] = pendingKeys
 		default:
@@ -106,10 +109,22 @@ func (k *contentKeys) keysFor(ctx context.Context, request *protect.Request, ids
 	return keys, nil
 }
 
+func (k *contentKeys) hasKeys(request *protect.Request, id media.TitleID, wrapped media.Protection) bool {
+	present, unreadable := k.vault.Unwrap(wrapped)
+	return unreadable == nil && request.IsMetBy(id, present)
+}
+
+func keyServerFault(err error) error {
+	if err == nil {
+		return nil
+	}
+	return refusal(http.StatusFailedDependency, "nothing was changed: %v", err)
+}
+
 func (k *contentKeys) newKeys(ctx context.Context, request *protect.Request, id media.TitleID) (media.Protection, error) {
 	keys, err := request.KeysFor(ctx, id)
 	if err != nil {
-		return "", refusal(http.StatusFailedDependency, "nothing was changed: %v", err)
+		return "", keyServerFault(err)
 	}
 	if k.Ledger.Has(member.Version7) { // an older node would serve other bytes under the same tag
 		for i, set := range keys.Sets {

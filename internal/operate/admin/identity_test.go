@@ -404,3 +404,30 @@ func TestATrackThatIsAddedDuringAnImportOvertakesOnlyAMove(t *testing.T) {
 		assert.Equal(t, overtaken, result.Overtaken, location)
 	}
 }
+
+func TestACopyOfARestrictedFilmIsKnownAtAnyDepth(t *testing.T) {
+	for _, folder := range []string{"d/", "#/"} {
+		for _, depth := range []int{30, 31, 32, 33, 200} {
+			s := newShelf(t, map[string]string{"/library/a.mp4": "film"})
+			s.must(api.Catalog{}, s.scan("/library/"))
+			restrictions["withdrawn"](s, "a", "")
+			deep := "/library/x/" + strings.Repeat(folder, depth)
+			s.files[deep+"copy.mp4"], s.files[deep+"new.mp4"] = "film", "new"
+			for range 2 {
+				s.must(api.Catalog{}, s.scan("/library/"))
+				assert.Equal(t, []string{"new"}, slices.Collect(maps.Values(s.onAir())), "%d of %s", depth, folder)
+			}
+		}
+	}
+}
+
+func TestAListingWithAnotherKeyForARenamedFileIsRefused(t *testing.T) {
+	s := newShelf(t, map[string]string{"/library/a.mp4": "film"})
+	s.must(api.Catalog{Protect: &firstKey}, s.scan("/library/"))
+	s.rename("/a.", "/b.")
+	for range 2 { // before the title has moved, and after
+		_, err := s.try(api.Catalog{Protect: &secondKey}, s.scan("/library/"))
+		requireRefusal(t, err, http.StatusConflict, "title a")
+		s.must(api.Catalog{Protect: &firstKey}, s.scan("/library/"))
+	}
+}

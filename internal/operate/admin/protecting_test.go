@@ -266,3 +266,28 @@ func TestNewKeysClassARungByItsPicture(t *testing.T) {
 	assert.Same(t, set.Keys[drm.HD], older.KeyOf(media.R1080, pal), "its URLs keep their bytes")
 	assert.NotEqual(t, older.Tag, set.Tag)
 }
+
+func TestAnAccountThatDiffersOnlyInItsSecretIsNotTakenForTheSame(t *testing.T) {
+	f, trial, live := newFollower(t), new(cpixtest.Server), new(cpixtest.Server)
+	f.mustImport(t, twoTitles)
+	vendor := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		account := map[string]*cpixtest.Server{"trial": trial, "rotated": trial, "live": live}[r.Header.Get("X-Api-Key")]
+		r.Header.Del("X-Api-Key")
+		account.ServeHTTP(w, r)
+	}))
+	defer vendor.Close()
+	protectAs := func(secret string, newKeys bool) error {
+		server := &api.KeyServer{URL: vendor.URL, Headers: map[string]string{"X-Api-Key": secret}, NewKeys: newKeys}
+		return f.client.Protect(t.Context(), []string{"a"}, api.Protect{CPIX: server})
+	}
+	require.NoError(t, protectAs("trial", false))
+	first := f.mustTitle(t, "a").Keys
+	require.NoError(t, protectAs("rotated", false))
+	requireRefusal(t, protectAs("live", false), http.StatusFailedDependency, "--new-keys")
+	require.Equal(t, first, f.mustTitle(t, "a").Keys)
+
+	require.NoError(t, protectAs("live", true))
+	require.NotEqual(t, first, f.mustTitle(t, "a").Keys)
+	vendor.Close()
+	require.NoError(t, protectAs("live", false), "a plain repeat asks nobody")
+}

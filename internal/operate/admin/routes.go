@@ -46,7 +46,7 @@ func newHandlers(d *decider) (h handlers) {
 	files := owners.NewIndex(d.Ledger)
 	h.importing.importer = &importer.Importer{
 		Ledger: d.Ledger, Profile: d.Cluster.Profile, Sources: d.Sources, Owners: files, ProbeTracks: d.ProbeTracks,
-		Current: d.mayImport, Commit: d.commit, NeedPlace: d.needPlace, KeysFor: keys.keysFor,
+		Current: d.mayImport, Commit: d.commit, NeedPlace: d.needPlace, KeysFor: keys.keysFor, HasKeys: keys.hasKeys,
 	}
 	h.changes = &changeHandler{decider: d, catalog: h.catalog, contentKeys: keys, importing: h.importing, takedowns: h.takedowns}
 	h.tracks = &trackHandler{decider: d, catalog: h.catalog}

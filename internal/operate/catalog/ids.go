@@ -48,6 +48,8 @@ func namingOf(root, relative string) Naming {
 // A folder whose name has no letter or digit leaves no trace in an id. The listing may then have begun
 // at either side of it, and the outer one is the likelier.
 func (r *Row) Namings() (namings []Naming) {
+	// An operator may have edited the name that a listing gave, or its path, and yet kept its id.
+	hasListedPath := r.Name != "" && media.IsListable(r.Source)
 	at, root := len(r.Source), ""
 	for range maxDepth {
 		at = strings.LastIndexByte(r.Source[:at], '/')
@@ -55,13 +57,14 @@ func (r *Row) Namings() (namings []Naming) {
 			break
 		}
 		own := namingOf(r.Source[:at+1], r.Source[at+1:])
-		// An operator may have edited the name that a listing gave, or its path, and yet kept its id.
-		hasListedPath := r.Name != "" && media.IsListable(r.Source)
 		looksListed := hasListedPath || r.HasListedName()
 		hasPlainID := r.ID == own.Plain && looksListed
 		if r.ID == own.Hashed || hasPlainID {
 			namings, root = slices.Insert(namings, 0, own), r.Source[:at+1]
 		}
+	}
+	if namings == nil && at > 0 && hasListedPath { // a listing from above maxDepth may have given any id
+		return []Naming{{Path: r.Source[at+1:], Source: r.Source, Hashed: r.ID}}
 	}
 	unsure := len(namings) > 1
 	for other := range strings.SplitSeq(r.OtherPaths, betweenPaths) {

@@ -42,6 +42,21 @@ var (
 	premiereHeading = anyWord(`released?|premieres?|launch|air(s|ing)?|broadcast|published|publication`)
 	timeHeading     = regexp.MustCompile(`date\b|datum|\b(date|fecha|timestamp|epoch|unix|utc)|\b(at|on)$`)
 
+	// A past date may be an expiry under any heading that wick does not know, and no list has every language's word
+	// for that. So the harmless headings are listed. In English one word is enough, since the patterns above find a
+	// restriction among the rest. In other languages every word must be known.
+	historyHeading = regexp.MustCompile(`\b(date|last|first)?(creat(ed?|ion)|updated?|modified|edit(ed)?|changed?|added|upload(ed)?|import(ed)?|export(ed)?|ingest(ed|ion)?|` +
+		`deliver(ed|y)|validated|verified|checked|review(ed)?|approv(ed|al)|qc|record(ed|ing)|produc(ed|tion)|film(ed|ing)|shot|shoot|captured?|aired|premiered|posted|` +
+		`received|acquired|purchased?|submitted|(en|trans)coded|processed|scanned|synced|saved|seen|viewed|played|watched|accessed|theatrical|copyright|event|` +
+		`[mc]time|year|title|name|episode|notes?|comments?|description)(at|on|date|time)?\b`)
+	historyWord = regexp.MustCompile(`^(dat[aeo]|datum|fecha|day|time|datetime|timestamp|utc|дата|日付|日期|de|di|d|du|la|le|el|il|am|em|op|` +
+		`(erstell(ungs)?|änderungs|erscheinungs|veröffentlichungs|aufnahme|produktions|sende)datum|erstellt|geändert|aktualisiert|hinzugefügt|veröffentlicht|erschienen|erstausstrahlung|kinostart|zuletzt|` +
+		`création|créé|modification|modifié|ajout|ajouté|sortie|tournage|creación|creado|modificación|modificado|actualización|actualizado|estreno|lanzamiento|publicación|` +
+		`creazione|creato|modifica|uscita|pubblicazione|criação|criado|atualização|atualizado|estreia|lançamento|aangemaakt|gewijzigd|skapad|premiär|utworzenia|premiery|` +
+		`создания|изменения|выхода|премьеры|(作成|更新|公開|発売)日時?|(创建|更新|上映|发布)(日期|时间)|등록일|수정일|개봉일)$`)
+	// prose begins with more words than any date does.
+	prose = regexp.MustCompile(`^(\pL+[^\pL\d]+){4}`)
+
 	// otherSubject is the heading of something other than whether the film plays, whatever its other words are.
 	otherSubject = regexp.MustCompile(`^(age restrictions?$|(subtitles?|captions?|comments?|downloads?|ads?|trailer|poster|artwork|thumbnail|hdr?|uhd) )`)
 	// numberHeading is that of numbers which are no dates, though they may look so.
@@ -68,10 +83,10 @@ const (
 
 // ignoredColumn is one that wick does not read.
 type ignoredColumn struct {
-	at                                       int
-	heading                                  string
-	isRestriction, isWindow, isState, isFlag bool
-	isPremiere, isTime, isNumber             bool
+	at                                        int
+	heading                                   string
+	isRestriction, isWindow, isState, isFlag  bool
+	isPremiere, isTime, isNumber, mayBeExpiry bool
 }
 
 func (h *header) ignoredColumns() (columns []ignoredColumn) {
@@ -89,10 +104,18 @@ func (h *header) ignoredColumns() (columns []ignoredColumn) {
 			c.isPremiere = premiereHeading.MatchString(words)
 			speaksOfTime := c.isWindow || c.isPremiere || timeHeading.MatchString(words)
 			c.isTime = speaksOfTime && !c.isNumber
+			c.mayBeExpiry = !c.isPremiere && !c.isNumber && !isHistory(words)
 		}
 		columns = append(columns, c)
 	}
 	return columns
+}
+
+// isHistory reports whether a heading is known to say only when something happened.
+func isHistory(heading string) bool {
+	words := wordsOf(heading)
+	allKnown := len(words) > 0 && !slices.ContainsFunc(words, func(word string) bool { return !historyWord.MatchString(word) })
+	return allKnown || historyHeading.MatchString(heading)
 }
 
 // spaced turns "OnHold" and "ON_HOLD" into "on hold".
@@ -134,7 +157,7 @@ func (c ignoredColumn) refuse(evidence string) error {
 		`"available_until". Otherwise remove the column, and any rows that must not play`, quote(c.heading), evidence)
 }
 
-// setsDate finds any date of a period, and a date in the future under a heading in any language.
+// setsDate finds any date of a period or under an unknown heading, and a date in the future under any heading.
 func (c ignoredColumn) setsDate(cell string, now time.Time) bool {
 	isCode := c.isNumber && !fullYear.MatchString(cell)
 	if len(cell) > maxDatedLength || !strings.ContainsAny(cell, "0123456789") || isCode {
@@ -147,6 +170,9 @@ func (c ignoredColumn) setsDate(cell string, now time.Time) bool {
 	}
 	if c.isWindow {
 		return len(readings) > 0 || yearsOfWindow.MatchString(cell)
+	}
+	if c.mayBeExpiry && len(readings) > 0 && !prose.MatchString(cell) {
+		return true
 	}
 	return slices.ContainsFunc(readings, func(r dateReading) bool {
 		if r.hasZone || c.isPremiere {

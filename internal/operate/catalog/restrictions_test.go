@@ -75,3 +75,14 @@ func FuzzIgnoredColumn(f *testing.F) {
 		assert.NotPanics(t, func() { _ = readColumn(column) })
 	})
 }
+
+func TestAPastDateIsIgnoredOnlyUnderAHeadingThatIsKnownToBeHarmless(t *testing.T) {
+	for _, date := range []string{"2001-03-01", "01.03.2001", "1/3/01", "2001年3月1日", "Thu, 01 Mar 2001 20:00:00 GMT"} {
+		for _, heading := range []string{"Ablaufdatum", "Lizenzende", "Veröffentlichungsende", "date de retrait", "caducidad", "scadenza", "vervaldatum", "päättyy", "срок", "配信終了日", "deadline", ""} {
+			assert.ErrorContains(t, readColumn(heading+"="+date), "looks like a restriction", "%s: %s", heading, date)
+		}
+		for _, heading := range []string{"date", "Date added", "lastModified", "cms_ingest_date", "Erstellt am", "Erscheinungsdatum", "date de sortie", "Fecha de estreno", "公開日"} {
+			assert.NoError(t, readColumn(heading+"="+date), heading)
+		}
+	}
+}

@@ -37,10 +37,44 @@ type Server struct {
 
 // Fetch gets a new key for each class of a title's tracks, with what each system says of it.
 func (s Server) Fetch(ctx context.Context, title media.TitleID, scheme cenc.Scheme, systems []drm.System) (*drm.Set, error) {
+	return s.fetch(ctx, title, scheme, systems, func(drm.Class) cenc.Key { return newKey() })
+}
+
+// Confirm asks for a set's key ids again, and fails unless the server gives the same keys for them.
+func (s Server) Confirm(ctx context.Context, title media.TitleID, set *drm.Set, systems []drm.System) error {
+	again, err := s.fetch(ctx, title, set.Scheme, systems, func(class drm.Class) cenc.Key {
+		return cenc.Key{ID: set.Keys[class].Content.ID, IV: set.Keys[class].Content.IV}
+	})
+	if err != nil {
+		return err
+	}
+	for class, key := range again.Keys {
+		if key.Content.Secret != set.Keys[class].Content.Secret {
+			return errors.New("the key server now gives other keys for their ids")
+		}
+		if fairPlayLine(key) != fairPlayLine(set.Keys[class]) {
+			return errors.New("the key server now gives another licence address for them")
+		}
+	}
+	return nil
+}
+
+// fairPlayLine has a URI that may name the account. The other systems' data may differ in each reply.
+func fairPlayLine(key *drm.Key) string {
+	for _, signal := range key.Signals {
+		if signal.System == drm.FairPlay {
+			return signal.HLS
+		}
+	}
+	return ""
+}
+
+// fetch has the server fill in the keys whose ids and IVs blank gives.
+func (s Server) fetch(ctx context.Context, title media.TitleID, scheme cenc.Scheme, systems []drm.System, blank func(drm.Class) cenc.Key) (*drm.Set, error) {
 	request := Document{ContentID: string(title), Version: "2.3"}
 	keys := map[drm.Class]*drm.Key{}
 	for _, class := range drm.Classes {
-		keys[class] = &drm.Key{Content: newKey()}
+		keys[class] = &drm.Key{Content: blank(class)}
 		request.ask(class, keys[class].Content, scheme, systems)
 	}
 	reply, err := s.exchange(ctx, request)

@@ -36,6 +36,8 @@ type Protection struct {
 	Sets []*Set `cbor:"1,keyasint"`
 	// Request is a hash of what a key server was asked, if the keys came from one.
 	Request string `cbor:"2,keyasint,omitempty"`
+	// Login is a hash of all that was sent to that server to name the account, secrets included. Older keys lack it.
+	Login string `cbor:"3,keyasint,omitempty"`
 }
 
 // Set has a key for each class, in one scheme.

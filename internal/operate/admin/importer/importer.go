@@ -66,6 +66,8 @@ type Importer struct {
 	ProbeTracks func(ctx context.Context, film *media.Plan, location string) (media.Plan, []string, error)
 	// KeysFor gets titles' keys. For a dry run it asks no key server.
 	KeysFor func(ctx context.Context, request *protect.Request, ids []media.TitleID, dryRun bool) (Keys, error)
+	// HasKeys reports whether a title's present keys are what a request asks for. It asks no key server.
+	HasKeys func(request *protect.Request, id media.TitleID, present media.Protection) bool
 	// Current returns once the ledger holds all that was committed before the call.
 	Current func(context.Context) error
 	// Commit fails with a status of 409 or 412 if the ledger refuses.

@@ -19,13 +19,14 @@ import (
 func (r *Import) checkUnmet(f *finding, state *ledger.TitleState) error {
 	id, file := f.passed.owner.ID, source.Redact(f.location)
 	ownerState, err := r.Ledger.TitleState(id)
+	changesOwnTitle := r.restricts(f.Row, state) || r.givesOtherKeys(f.ID, state)
 	switch {
 	case err != nil:
 		return err
 	case r.Replace && f.seen != nil: // the row's id is a title's, and that has another master
 		return fmt.Errorf(`%q is or was a file of title %s, so a row like a folder's replaces nothing with it: `+
 			`to make it the master, import a row with no "name", or else remove the row or the file`, file, id)
-	case state.Current != nil && r.restricts(f.Row, state):
+	case state.Current != nil && changesOwnTitle:
 		return fmt.Errorf("%q is not its master: to withdraw it, or give it dates or keys, import a row with its present source", file)
 	case len(f.passed.owner.Revisions) == 0:
 		return nil
@@ -45,7 +46,14 @@ func (r *Import) dropsRestriction(f *finding, state ledger.TitleState) bool {
 	if own := r.rowOf(owner.ID); own != nil { // which may give it the same
 		state.Availability = r.availabilityAfter(own, &state)
 	}
-	return slices.ContainsFunc(owner.Revisions, f.isMasterOf) && r.restricts(f.Row, &state)
+	lacksKeys := r.rowOf(owner.ID) == nil && r.givesOtherKeys(owner.ID, &state)
+	isUnmet := lacksKeys || r.restricts(f.Row, &state)
+	return isUnmet && slices.ContainsFunc(owner.Revisions, f.isMasterOf)
+}
+
+// givesOtherKeys reports whether the import would change a title's keys, if it took a row with that id.
+func (r *Import) givesOtherKeys(id media.TitleID, state *ledger.TitleState) bool {
+	return r.Protect != nil && !r.Defaults && !r.HasKeys(r.Protect, id, state.Availability.Protection)
 }
 
 // rowOf gives nil if the import has no row with an id.

@@ -1,6 +1,7 @@
 package protect
 
 import (
+	"context"
 	"crypto/sha256"
 	"fmt"
 	"net/http"
@@ -9,11 +10,14 @@ import (
 	"strings"
 
 	"github.com/wick-cluster/wick/internal/encode/source"
+	"github.com/wick-cluster/wick/internal/media"
+	"github.com/wick-cluster/wick/internal/serve/drm"
 )
 
 // New keys stop a title's viewers, so a repeat of a request must not draw any, even after the key server's
 // password has been rotated. But keys from a trial account are no use once the operator names the live one.
 // So a title's keys are kept with a fingerprint of the server and the account, which leaves secrets out.
+// A new secret may still be another account's, which only the server can tell.
 
 // secretWords mark the names of parameters and headers that hold a secret, or change with each request.
 var secretWords = []string{
@@ -62,4 +66,25 @@ func (r *Request) account() (fields []string) {
 	}
 	slices.Sort(fields)
 	return fields
+}
+
+// login stands for the key server's whole URL and its headers.
+func (r *Request) login() string {
+	if r.server == nil {
+		return ""
+	}
+	return fmt.Sprintf("%.12x", sha256.Sum256(fmt.Appendf(nil, "%q %q", r.server.URL, r.server.Headers)))
+}
+
+// ConfirmAccount fails if keys that meet the request came by another login, and this one's account lacks them.
+// It draws no new ones, since a server that never repeats a key looks the same, and viewers would stop.
+func (r *Request) ConfirmAccount(ctx context.Context, title media.TitleID, present *drm.Protection) error {
+	if r.server == nil || present.Login == r.login() {
+		return nil
+	}
+	set := present.Sets[0]
+	if err := r.keyServer().Confirm(ctx, title, set, r.systemsFor(set.Scheme)); err != nil {
+		return fmt.Errorf("%s has keys that may be another account's: %w. To replace them, add --new-keys", title, err)
+	}
+	return nil
 }

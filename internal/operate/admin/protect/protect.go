@@ -163,19 +163,23 @@ func (r *Request) IsMetBy(title media.TitleID, present *drm.Protection) bool {
 
 // KeysFor gives a title's keys. Only a key server can make it fail.
 func (r *Request) KeysFor(ctx context.Context, title media.TitleID) (*drm.Protection, error) {
-	p := &drm.Protection{Request: r.fingerprint()}
+	p := &drm.Protection{Request: r.fingerprint(), Login: r.login()}
 	for _, scheme := range r.schemes {
 		if r.server == nil {
 			p.Sets = append(p.Sets, r.givenSet(title, scheme))
 			continue
 		}
-		set, err := cpix.Server{URL: r.server.URL, Headers: r.server.Headers}.Fetch(ctx, title, scheme, r.systemsFor(scheme))
+		set, err := r.keyServer().Fetch(ctx, title, scheme, r.systemsFor(scheme))
 		if err != nil {
 			return nil, err
 		}
 		p.Sets = append(p.Sets, set)
 	}
 	return p, nil
+}
+
+func (r *Request) keyServer() cpix.Server {
+	return cpix.Server{URL: r.server.URL, Headers: r.server.Headers}
 }
 
 func (r *Request) givenSet(title media.TitleID, scheme cenc.Scheme) *drm.Set {

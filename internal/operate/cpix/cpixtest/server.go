@@ -18,7 +18,7 @@ import (
 // LicencePath is where players ask for licences. Any other path takes SPEKE.
 const LicencePath = "/licence"
 
-// Server draws a key for each id that it is asked for. The zero value is ready.
+// Server draws a key for each new id that it is asked for. The zero value is ready.
 type Server struct {
 	// APIKey, if set, is what a request for keys must have in its X-Api-Key header.
 	APIKey string
@@ -40,6 +40,11 @@ func (s *Server) draw(id string) (key cenc.Key) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	key.ID, _ = drm.ParseHex(id)
+	for _, known := range s.keys {
+		if known.ID == key.ID {
+			return known
+		}
+	}
 	_, _ = rand.Read(key.Secret[:])
 	_, _ = rand.Read(key.IV[:])
 	s.keys = append(s.keys, key)
