@@ -36,7 +36,7 @@ type Event struct {
 type EventData struct {
 	ID       media.TitleID `json:"id"`
 	Revision int           `json:"revision,omitempty"` // the one that viewers get; for title.warm, the one that was warmed
-	Reason   string        `json:"reason,omitempty"`   // withdrawn, embargoed, expired or staged; or what is wrong with its source
+	Reason   string        `json:"reason,omitempty"`   // withdrawn, embargoed, expired, staged or lost; or what is wrong with its source
 }
 
 // Webhooks asks for the cluster's webhooks.

@@ -46,6 +46,14 @@ func (t factTree) of(s subject) fact {
 	return fact{}
 }
 
+func (t factTree) subjects() []subject {
+	all := make([]subject, 0, t.Len())
+	for f := range t.Ascend {
+		all = append(all, f.subject())
+	}
+	return all
+}
+
 // bulletin follows the catalogue for all of a node's couriers. It holds nothing while there is none.
 type bulletin struct {
 	ledger *ledger.Ledger
@@ -76,10 +84,7 @@ func (b *bulletin) look(reader *courier) (_ factTree, news []subject, _ error) {
 	if unread, hasLooked := b.unread[reader]; hasLooked {
 		news = slices.Concat(unread...)
 	} else {
-		news = make([]subject, 0, b.titles.facts.Len())
-		for f := range b.titles.facts.Ascend {
-			news = append(news, f.subject())
-		}
+		news = b.titles.facts.subjects()
 	}
 	b.unread[reader] = nil
 	return factTree{b.titles.facts.Clone()}, news, nil

@@ -9,7 +9,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/wick-cluster/wick/internal/known"
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/media"
 )
@@ -53,5 +52,5 @@ func TestAFurtherHookTakesLittleMemoryForEachTitle(t *testing.T) {
 // live, a coordinator needs half for a million titles without any hook.
 func TestTheHooksOfTheLargestCatalogueFitTheSmallestNode(t *testing.T) {
 	live := bytesOfAFurtherHook(t) * MaxHooks * 1_000_000
-	known.Excess(t, live, 512<<20, 1<<30)
+	require.Less(t, live, 512<<20)
 }

@@ -193,7 +193,7 @@ func (c *courier) look(ctx context.Context) error {
 		return err
 	}
 	c.facts = facts
-	changed = append(changed, c.told.settleDoubts(c.Ledger)...)
+	changed = append(changed, c.told.settleDoubts(facts)...)
 	changed = c.dueByShard(changed)
 	// A cache that is purged any sooner could fill again from a node that is cut off.
 	if slices.ContainsFunc(changed, c.isTakedown) {

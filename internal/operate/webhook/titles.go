@@ -44,8 +44,8 @@ type titles struct {
 	ledger *ledger.Ledger
 	facts  factTree
 
-	walked  bool
-	version uint64 // of the catalogue
+	changes catalogChanges
+	lost    lostTitles
 	// A title's facts can also change without the catalogue, if it has a pin, a fault, or a date ahead.
 	pinned  []media.TitleID
 	faults  map[media.TitleID]string
@@ -54,16 +54,16 @@ type titles struct {
 }
 
 func newTitles(l *ledger.Ledger) *titles {
-	return &titles{ledger: l, facts: newFactTree(), dates: map[media.TitleID]media.Date{}}
+	return &titles{ledger: l, changes: catalogChanges{ledger: l}, facts: newFactTree(), dates: map[media.TitleID]media.Date{}}
 }
 
 // refresh brings the facts up to date, and lists those that are new. After an error it must not be used again.
 func (t *titles) refresh() (changed []subject, _ error) {
-	ids, err := t.changedInCatalogue()
+	ids, err := t.changes.next()
 	if err != nil {
 		return nil, err
 	}
-	ids = slices.Concat(ids, t.changedPins(), t.changedFaults(), t.passedDates())
+	ids = slices.Concat(ids, t.changedPins(), t.changedFaults(), t.passedDates(), t.lost.readNew(t.ledger))
 	for i, id := range ids {
 		ids[i] = id.Base()
 	}
@@ -86,19 +86,27 @@ func (t *titles) refresh() (changed []subject, _ error) {
 	return changed, nil
 }
 
-func (t *titles) changedInCatalogue() ([]media.TitleID, error) {
-	ids, version, known := t.ledger.ChangedSince(t.version)
-	t.version = version
-	if known && t.walked {
+// catalogChanges lists the titles that may have changed, which at first are all of them.
+type catalogChanges struct {
+	ledger  *ledger.Ledger
+	walked  bool
+	version uint64 // of the catalogue
+}
+
+func (c *catalogChanges) next() ([]media.TitleID, error) {
+	ids, version, known := c.ledger.ChangedSince(c.version)
+	c.version = version
+	if known && c.walked {
 		return ids, nil
 	}
-	t.walked = true
-	livingErr := t.ledger.EachTitle(func(title *media.Title) bool {
+	livingErr := c.ledger.EachTitle(func(title *media.Title) bool {
 		ids = append(ids, title.ID)
 		return true
 	})
-	deletedErr := t.ledger.EachDeleted(func(id media.TitleID, _ uint64) { ids = append(ids, id) })
-	return ids, errors.Join(livingErr, deletedErr)
+	deletedErr := c.ledger.EachDeleted(func(id media.TitleID, _ uint64) { ids = append(ids, id) })
+	err := errors.Join(livingErr, deletedErr)
+	c.walked = err == nil
+	return ids, err
 }
 
 // changedPins lists the titles that have lost their pin, as one does once it is wholly saved.
@@ -177,6 +185,11 @@ func whyNotPlayed(title *media.Title, now time.Time) string {
 	return ""
 }
 
+// isAbsent reports whether a title was never imported into this ledger, or is not back yet.
+func isAbsent(id media.TitleID, state ledger.TitleState) bool {
+	return state.Next == id || state.Missing
+}
+
 func (t *titles) read(id media.TitleID) (map[subject]fact, error) {
 	titleState, err := t.ledger.TitleState(id)
 	if err != nil {
@@ -184,8 +197,11 @@ func (t *titles) read(id media.TitleID) (map[subject]fact, error) {
 	}
 	delete(t.dates, id)
 	title, decided := titleState.Current, titleState.Decided
-	if titleState.Next == id || titleState.Missing { // it was never imported, or is not back yet
-		return nil, nil
+	if isAbsent(id, titleState) {
+		if !t.lost.ids[id] {
+			return nil, nil
+		}
+		return map[subject]fact{{Title: id}: newFact(withdrawn, api.EventData{ID: id, Reason: "lost"}, 0)}, nil
 	}
 	if title == nil {
 		return map[subject]fact{{Title: id}: newFact(gone, api.EventData{ID: id}, decided.Media)}, nil

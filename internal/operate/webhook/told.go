@@ -5,9 +5,7 @@ import (
 	"fmt"
 	"hash/crc32"
 
-	"github.com/fxamacker/cbor/v2"
-
-	"github.com/wick-cluster/wick/internal/codec"
+	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/ledger"
 )
 
@@ -25,10 +23,10 @@ type notice struct {
 // told is what one receiver was told.
 type told struct {
 	hook    Hook
-	encoded [shards][]byte
-	notices [shards]map[subject]notice // nil until it is needed
-	unsaved map[int]bool               // shards
-	settled []string                   // the names of doubts that are to be deleted
+	ledger  *ledger.Ledger
+	notices [shards]noticeShard // nil until it is needed
+	unsaved map[int]bool        // shards
+	settled []string            // the names of doubts that are to be deleted
 }
 
 func shardOf(s subject) int { return int(crc32.ChecksumIEEE([]byte(s.Title)) % shards) }
@@ -38,22 +36,18 @@ func (t *told) settingName(shard int) string {
 }
 
 func loadTold(l *ledger.Ledger, hook Hook) *told {
-	t := &told{hook: hook, unsaved: map[int]bool{}}
-	for shard := range shards {
-		t.encoded[shard], _ = l.Setting(t.settingName(shard))
-	}
-	return t
+	return &told{hook: hook, ledger: l, unsaved: map[int]bool{}}
 }
 
-func (t *told) decoded(shard int) map[subject]notice {
+func (t *told) decoded(shard int) noticeShard {
 	if t.notices[shard] == nil {
-		t.notices[shard] = map[subject]notice{}
-		_ = codec.Unmarshal(t.encoded[shard], &t.notices[shard]) // what can't be read is told again
+		encoded, _ := t.ledger.Setting(t.settingName(shard))
+		t.notices[shard] = decodeShard(encoded)
 	}
 	return t.notices[shard]
 }
 
-// dropDecoded keeps only the encoded form of the shards that are saved, which is a third of the size.
+// dropDecoded leaves the shards that are saved to the ledger, where they take a third of the room.
 func (t *told) dropDecoded() {
 	for shard := range shards {
 		if !t.unsaved[shard] {
@@ -62,10 +56,10 @@ func (t *told) dropDecoded() {
 	}
 }
 
-func (t *told) get(s subject) notice { return t.decoded(shardOf(s))[s] }
+func (t *told) get(s subject) notice { return t.decoded(shardOf(s))[s.hash()].notice }
 
 func (t *told) set(s subject, n notice) {
-	t.decoded(shardOf(s))[s] = n
+	t.decoded(shardOf(s))[s.hash()] = subjectNotice{s, n}
 	t.unsaved[shardOf(s)] = true
 }
 
@@ -77,10 +71,12 @@ func (t *told) eventID(s subject) string {
 
 // takeUnsaved gives the settings that have changed since the last call.
 func (t *told) takeUnsaved() (settings []ledger.Setting) {
+	encode := noticeShard.asCBOR
+	if t.ledger.Has(member.Version8) {
+		encode = noticeShard.packed
+	}
 	for shard := range t.unsaved {
-		value, _ := cbor.Marshal(t.notices[shard]) // strings and numbers can't fail
-		t.encoded[shard] = value
-		settings = append(settings, ledger.Setting{Name: t.settingName(shard), Value: value})
+		settings = append(settings, ledger.Setting{Name: t.settingName(shard), Value: encode(t.notices[shard])})
 	}
 	for _, name := range t.settled { // last, since the settings may take several commits
 		settings = append(settings, ledger.Setting{Name: name})

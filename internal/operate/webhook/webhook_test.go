@@ -38,7 +38,8 @@ type world struct {
 	stop         context.CancelFunc // ends the node
 
 	mu       sync.Mutex
-	note     []byte
+	notes    map[string][]byte
+	copies   int                 // how often the notes have been put back from a copy
 	status   func(api.Event) int // the receiver's answer; zero is none
 	attempts []string            // their ids
 	heard    []string            // the events that it accepted
@@ -48,7 +49,7 @@ func simulate(t *testing.T, test func(*testing.T, *world)) {
 	synctest.Test(t, func(t *testing.T) {
 		hook, err := New("cms", "https://cms.example/wick")
 		require.NoError(t, err)
-		w := &world{t: t, ledger: ledger.OpenMemory(), hook: hook}
+		w := &world{t: t, ledger: ledger.OpenMemory(), hook: hook, notes: map[string][]byte{}}
 		w.answer(http.StatusOK)
 		w.epoch.Store(1)
 		w.apply(ledger.Command{Settings: []ledger.Setting{hook.Setting()}})
@@ -75,18 +76,27 @@ func (w *world) start(node Config) {
 	go node.Run(ctx)
 }
 
-func (w *world) ReadNote(string) ([]byte, error) {
+func (w *world) ReadNote(name string) ([]byte, error) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	return w.note, nil
+	return w.notes[name], nil
 }
 
-func (w *world) WriteNote(_ string, content []byte) error {
+func (w *world) WriteNote(name string, content []byte) error {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.note = content
+	w.notes[name] = content
 	return nil
 }
+
+func (w *world) AppendNote(name string, content []byte, _ bool) error {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.notes[name] = append(w.notes[name], content...)
+	return nil
+}
+
+func (w *world) NoteStamp(string) string { return fmt.Sprint(w.copies) }
 
 func (w *world) commit(_ context.Context, cmd ledger.Command) (*ledger.Result, error) {
 	w.mu.Lock()
