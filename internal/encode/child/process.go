@@ -41,17 +41,16 @@ type Process struct {
 
 // Start starts a process that belongs to no group yet.
 func Start(path string, args ...string) (*Process, error) {
-	return startProcess(path, exec.Command(path, args...))
+	return startProcess(path, exec.Command(path, args...), func() {})
 }
 
 // StartConfined is Start for a program that does not confine itself. It runs in a sandbox.
 func StartConfined(path string, args ...string) (*Process, error) {
 	cmd := exec.Command(path, args...)
-	sandbox.Command(cmd, 0)
-	return startProcess(path, cmd)
+	return startProcess(path, cmd, func() { sandbox.Command(cmd, 0) })
 }
 
-func startProcess(path string, cmd *exec.Cmd) (*Process, error) {
+func startProcess(path string, cmd *exec.Cmd, confine func()) (*Process, error) {
 	stdin, in, err := os.Pipe()
 	if err != nil {
 		return nil, err
@@ -65,7 +64,7 @@ func startProcess(path string, cmd *exec.Cmd) (*Process, error) {
 		// The kernel kills the child when the thread that started it ends, so hold on to that thread.
 		runtime.LockOSThread()
 		defer runtime.UnlockOSThread()
-		outputs, err := start(p.cmd, 2)
+		outputs, err := start(p.cmd, 2, confine)
 		if err != nil {
 			in.Close()
 			started <- err

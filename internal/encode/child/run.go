@@ -43,14 +43,13 @@ func (g *Group) Run(c Command) error {
 	ctx, kill := context.WithCancel(g.ctx)
 	defer kill()
 	cmd := exec.CommandContext(ctx, c.Path, c.Args...)
-	sandbox.Command(cmd, c.Port)
 	cmd.Stdin, cmd.Env = c.Stdin, environment()
 	said := lastWords{hear: c.Complaint}
 	readers := []func(io.Reader) error{c.Stdout, said.read}
 	if c.Side != nil {
 		readers = append(readers, c.Side)
 	}
-	outputs, err := start(cmd, len(readers))
+	outputs, err := start(cmd, len(readers), func() { sandbox.Command(cmd, c.Port) })
 	if err != nil {
 		return errors.Join(context.Cause(g.ctx), err)
 	}
@@ -90,8 +89,8 @@ func (g *Group) Run(c Command) error {
 	return nil
 }
 
-// start starts cmd with pipes as its first so many outputs.
-func start(cmd *exec.Cmd, count int) (outputs []*os.File, err error) {
+// start starts cmd with pipes as its first so many outputs. It calls confine once those are set.
+func start(cmd *exec.Cmd, count int, confine func()) (outputs []*os.File, err error) {
 	var ends []*os.File
 	defer func() {
 		if err != nil {
@@ -109,6 +108,8 @@ func start(cmd *exec.Cmd, count int) (outputs []*os.File, err error) {
 		outputs, ends = append(outputs, r), append(ends, w)
 	}
 	cmd.Stdout, cmd.Stderr, cmd.ExtraFiles = ends[0], ends[1], ends[2:]
+	confine()
+	ends = append(ends[:2], cmd.ExtraFiles...)
 	return outputs, launch(cmd)
 }
 

@@ -6,7 +6,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"runtime"
-	"strconv"
+	"slices"
 
 	"github.com/landlock-lsm/go-landlock/landlock"
 	llsyscall "github.com/landlock-lsm/go-landlock/landlock/syscall"
@@ -32,8 +32,17 @@ func Enter() error {
 const launcher = "wick-sandbox"
 
 // Command changes a command so that it runs confined. It may connect to the given TCP port, unless that is 0.
+// It adds one to the command's ExtraFiles, which the caller closes after the start.
 func Command(cmd *exec.Cmd, port uint16) {
-	cmd.Args = append([]string{launcher, strconv.Itoa(int(port)), cmd.Path}, cmd.Args[1:]...)
+	socket, err := startBroker(cmd.Path, port)
+	if err != nil {
+		cmd.Err = err
+		return
+	}
+	const firstExtraFile = 3
+	portAndSocket := fmt.Sprint(port, firstExtraFile+len(cmd.ExtraFiles))
+	cmd.ExtraFiles = append(cmd.ExtraFiles, socket)
+	cmd.Args = append([]string{launcher, portAndSocket, cmd.Path}, cmd.Args[1:]...)
 	cmd.Path = "/proc/self/exe" // still this program after an upgrade has replaced its file
 }
 
@@ -42,31 +51,29 @@ func init() {
 	if len(os.Args) < 3 || os.Args[0] != launcher {
 		return
 	}
-	port, err := strconv.ParseUint(os.Args[1], 10, 16)
+	var port uint16
+	var socket int
+	_, err := fmt.Sscan(os.Args[1], &port, &socket)
 	if err == nil {
-		err = become(os.Args[2:], uint16(port))
+		err = become(os.Args[2:], port, socket)
 	}
 	fmt.Fprintf(os.Stderr, "start %s in a sandbox: %v\n", os.Args[2], err)
 	os.Exit(1)
 }
 
 // become confines this thread, and replaces the process with a program. It returns only if that fails.
-func become(argv []string, port uint16) error {
+func become(argv []string, port uint16, brokerSocket int) error {
 	runtime.LockOSThread()
-	program, err := filepath.EvalSymlinks(argv[0])
-	if err != nil {
-		return err
-	}
-	rules := []landlock.Rule{
-		landlock.RODirs(libraryFolders(argv[0])...).IgnoreIfMissing(),
-		landlock.RODirs(libraryFolders(program)...).IgnoreIfMissing(),
-		landlock.RODirs(systemFolders...).IgnoreIfMissing(),
-		landlock.ROFiles(program, "/etc/ld.so.cache", "/dev/null", "/dev/urandom").IgnoreIfMissing(),
-	}
+	unix.CloseOnExec(brokerSocket)
+	folders, files := readableBy(argv[0])
+	rules := []landlock.Rule{landlock.RODirs(folders...).IgnoreIfMissing(), landlock.ROFiles(files...).IgnoreIfMissing()}
 	calls := append(computing(), loading()...)
 	if port != 0 {
 		rules = append(rules, landlock.ConnectTCP(port))
 		calls = append(calls, connecting()...)
+	}
+	if err := delegate(brokerSocket, beyondLandlock()); err != nil {
+		return err
 	}
 	if err := restrictThread(rules); err != nil {
 		return err
@@ -77,11 +84,35 @@ func become(argv []string, port uint16) error {
 	return unix.Exec(argv[0], argv, os.Environ())
 }
 
+// beyondLandlock names the calls that this kernel's Landlock does not check.
+func beyondLandlock() []string {
+	const firstWithPorts = 4
+	version, err := llsyscall.LandlockGetABIVersion()
+	switch {
+	case err != nil:
+		return []string{"open", "openat", "connect"}
+	case version < firstWithPorts:
+		return []string{"connect"}
+	}
+	return nil
+}
+
+// readableBy lists what a program needs to load, some of which may not exist.
+func readableBy(program string) (folders, files []string) {
+	folders = slices.Concat(libraryFolders(program), systemFolders)
+	if target, err := filepath.EvalSymlinks(program); err == nil {
+		folders = append(folders, libraryFolders(target)...)
+	}
+	return folders, []string{program, "/etc/ld.so.cache", "/dev/null", "/dev/urandom"}
+}
+
+const ownProcess = "/proc/self"
+
 // systemFolders hold programs, libraries and what a process learns of itself, and no data.
 var systemFolders = []string{
 	"/bin", "/lib", "/lib64", "/usr/bin", "/usr/lib", "/usr/lib64", "/usr/libexec",
 	"/usr/local/bin", "/usr/local/lib", "/usr/local/lib64", "/nix/store",
-	"/proc/self", "/sys/devices/system/cpu",
+	ownProcess, "/sys/devices/system/cpu",
 }
 
 // libraryFolders are where a program that was installed apart from the system has its parts. `wick-encoder keep`

@@ -3,18 +3,19 @@ package sandbox_test
 import (
 	"fmt"
 	"net"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
-	llsyscall "github.com/landlock-lsm/go-landlock/landlock/syscall"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/wick-cluster/wick/internal/encode/sandbox"
-	"github.com/wick-cluster/wick/internal/known"
 	"github.com/wick-cluster/wick/internal/need"
 )
 
@@ -103,37 +104,54 @@ func TestThePrierHasEveryPowerOutsideTheSandbox(t *testing.T) {
 
 func TestAConfinedProgramReachesOnlyItsSource(t *testing.T) {
 	t.Parallel()
-	version, err := llsyscall.LandlockGetABIVersion()
-	if err != nil {
-		t.Skip("this kernel has no Landlock, and CI can't install it")
-	}
-	want := []string{"source"}
-	if version < 4 { // the first that knows ports
-		want = append(want, "connect")
-	}
-	assert.Equal(t, want, powers(t, sandbox.Command))
+	assert.Equal(t, []string{"source"}, powers(t, sandbox.Command))
 	assert.Empty(t, powers(t, func(cmd *exec.Cmd, _ uint16) { sandbox.Command(cmd, 0) }), "with no source lent")
 }
 
-func powersWithoutLandlock(t *testing.T) []string {
+func withoutLandlock(t *testing.T, cmd *exec.Cmd, port uint16) {
 	self, err := os.Executable()
 	require.NoError(t, err)
-	return powers(t, func(cmd *exec.Cmd, _ uint16) {
-		sandbox.Command(cmd, 0)
-		cmd.Path = compile(t, oldKernel)
-		cmd.Args = append([]string{cmd.Path, self}, cmd.Args...)
-	})
-}
-
-func TestAConfinedProgramChangesNoFileOnAKernelWithoutLandlock(t *testing.T) {
-	t.Parallel()
-	assert.Subset(t, []string{"read"}, powersWithoutLandlock(t))
+	sandbox.Command(cmd, port)
+	cmd.Path = compile(t, oldKernel)
+	cmd.Args = append([]string{cmd.Path, self}, cmd.Args...)
 }
 
 func TestAnOldEncoderReadsNoFileOnAKernelWithoutLandlock(t *testing.T) {
 	t.Parallel()
-	can := powersWithoutLandlock(t)
-	known.Bug(t, `{"read"} should not contain`, func(t require.TestingT) { require.NotContains(t, can, "read") })
+	assert.Empty(t, powers(t, func(cmd *exec.Cmd, _ uint16) { withoutLandlock(t, cmd, 0) }), "nor can it change one")
+}
+
+func TestAConfinedProgramReachesOnlyItsSourceWithoutLandlock(t *testing.T) {
+	t.Parallel()
+	assert.Equal(t, []string{"source"}, powers(t, func(cmd *exec.Cmd, port uint16) { withoutLandlock(t, cmd, port) }))
+}
+
+func TestFFmpegReadsItsSourceWithoutLandlock(t *testing.T) {
+	t.Parallel()
+	need.Program(t, "ffmpeg")
+	samples := strings.Repeat("0123456789", 100_000)
+	source := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		http.ServeContent(w, r, "", time.Time{}, strings.NewReader(samples))
+	}))
+	defer source.Close()
+	cmd := exec.Command("sh", "-c", "exec ffmpeg -v error -f u8 -ar 8000 -i "+source.URL+" -f u8 -")
+	withoutLandlock(t, cmd, uint16(source.Listener.Addr().(*net.TCPAddr).Port))
+	said, err := cmd.CombinedOutput()
+	require.NoError(t, err, "%.400s", said)
+	assert.Equal(t, samples, string(said))
+}
+
+func TestTheBrokerOpensNothingOutsideAReadableFolder(t *testing.T) {
+	t.Parallel()
+	secret := filepath.Join(t.TempDir(), "secret")
+	require.NoError(t, os.WriteFile(secret, []byte("a token"), 0o600))
+	for _, path := range []string{"/usr/lib/../.." + secret, "/proc/self/cmdline"} {
+		cmd := exec.Command("cat", path)
+		withoutLandlock(t, cmd, 0)
+		said, err := cmd.CombinedOutput()
+		require.Error(t, err, path)
+		assert.Contains(t, string(said), "Permission denied")
+	}
 }
 
 func TestAProgramThatCannotStartSaysWhy(t *testing.T) {
