@@ -90,3 +90,17 @@ func (d *catalogTxn) restrictFiles(id media.TitleID) error {
 	})
 	return errors.Join(err, d.addRestrictedFiles(id, files))
 }
+
+// readTitle supplies the files of a title that was restricted before cluster version 7, of which the ledger noted
+// none. Only views do so, since the log must apply as it always has.
+func (v *View) readTitle(id media.TitleID) (*titleView, error) {
+	t, err := readTitle(v.db, v.terms, id)
+	lacksFiles := len(t.RestrictedFiles) == 0 && t.listing.Availability != media.Availability{}
+	if err != nil || v.Version < member.Version7 || !lacksFiles {
+		return t, err
+	}
+	return t, eachLiving(v.db, id, func(revision *media.Title) bool {
+		t.RestrictedFiles = merge.JoinFiles(t.RestrictedFiles, revision.Plan.FileIDs())
+		return true
+	})
+}

@@ -62,7 +62,7 @@ func (v *View) Setting(name string) (value []byte, isSet bool) {
 
 // Title is quickest if the ids come in order.
 func (v *View) Title(id media.TitleID) (merge.Title, error) {
-	t, err := readTitle(v.db, v.terms, id)
+	t, err := v.readTitle(id)
 	if err == nil {
 		err = errors.Join(t.readMedia(v.db), t.readAiring(v.db))
 	}
@@ -83,7 +83,7 @@ func (v *View) IsOwn(s merge.Stamp) bool { return !s.IsZero() && v.terms.reached
 // deleted or staged. A tombstone must not travel without the revisions that outlived it, or the title would pass
 // for deleted, nor a staging without the revision that it keeps on air.
 func (v *View) Restrictions(id media.TitleID) (merge.Title, error) {
-	t, err := readTitle(v.db, v.terms, id)
+	t, err := v.readTitle(id)
 	if err == nil && v.Version >= member.Version7 && len(t.Tombstones)+len(t.Held) > 0 {
 		return v.Title(id)
 	}

@@ -431,3 +431,15 @@ func TestAListingWithAnotherKeyForARenamedFileIsRefused(t *testing.T) {
 		s.must(api.Catalog{Protect: &firstKey}, s.scan("/library/"))
 	}
 }
+
+func TestAFilmThatAnEarlierReleaseDeletedStaysSoInARenamedFolder(t *testing.T) {
+	s := newShelf(t, map[string]string{"/library/films/The Harbour.mp4": "film", "/library/x/main.mp4": "x", "/library/y/main.mp4": "y", "/library/bour.mp4": "z"})
+	for _, id := range []media.TitleID{"new-the-harbour", "old-main"} {
+		deleted := merge.Title{ID: id, Tombstones: []merge.Tombstone{{Content: (&media.Title{ID: id}).Content(), ID: id}}}
+		_, err := s.Commit(t.Context(), ledger.Command{Merge: &merge.State{Titles: []merge.Title{deleted}}})
+		require.NoError(t, err)
+	}
+	assert.Contains(t, fmt.Sprint(s.must(api.Catalog{}, s.scan("/library/")).Notes), "title new-the-harbour")
+	assert.Equal(t, map[string]string{"x-main": "x", "y-main": "y", "bour": "z"}, s.onAir())
+	assert.Equal(t, 1, s.must(api.Catalog{}, sourceRow("chosen", "/library/films/The Harbour.mp4")).Added)
+}

@@ -86,6 +86,12 @@ func IsListedID(id media.TitleID, location string) bool {
 	return (&Row{ID: id, Name: nameOf(location), Source: location}).Namings() != nil
 }
 
+// EndOfID is how a file's plain id ends, whichever folder is listed.
+func EndOfID(file string) string {
+	end, _ := slug(nameOf(file))
+	return end
+}
+
 func nameOf(file string) string { return withoutExtension(path.Base(file)) }
 
 func withoutExtension(file string) string { return strings.TrimSuffix(file, path.Ext(file)) }

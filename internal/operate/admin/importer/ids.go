@@ -74,7 +74,7 @@ func (r *Import) KeepIDs(ctx context.Context) error {
 		}
 		return dropped[row.ID]
 	})
-	return nil
+	return r.passOverForgotten()
 }
 
 func idsOf(rows []catalog.Row) map[media.TitleID]bool {
