@@ -15,5 +15,14 @@ The old filter listed what was refused, and missed `chown`, `utimes`, `setxattr`
 
 The launcher must leave readable whatever the program loads, so a script that runs something outside the listed folders fails. To keep that from touching today's encoder, its greeting says that it has confined itself. A program whose greeting does not is ended before it sees any source, and is started in the sandbox from then on.
 
+## Kernels without Landlock
+Seccomp can't see a path or an address. So without Landlock an old program could read files, and before Linux 6.7 `ffmpeg` could connect to any port.
+
+| option | verdict |
+|---|---|
+| Refuse to run the program there. | Not built. Old titles would stop playing on Debian 12. |
+| A user namespace with only the libraries mounted. | Not built. Containers often forbid one, and with a network namespace too `ffmpeg` could not reach its source. |
+| User notification, with a broker in the node that opens and connects for the program. | Chosen, and used only for the calls that Landlock leaves unchecked. Letting a checked call go on would be simpler, but a second thread could change its path meanwhile. |
+
 ## What remains
-Seccomp can't see a path or an address. So without Landlock an old program can still read files, though it can change none, and before Linux 6.7 `ffmpeg` can connect to other ports than its source's.
+The broker needs Linux 5.9, the process's only listener, and leave to read its child's memory. Without those, an old program runs as it did before.

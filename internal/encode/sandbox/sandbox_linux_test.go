@@ -136,9 +136,9 @@ func TestFFmpegReadsItsSourceWithoutLandlock(t *testing.T) {
 	defer source.Close()
 	cmd := exec.Command("sh", "-c", "exec ffmpeg -v error -f u8 -ar 8000 -i "+source.URL+" -f u8 -")
 	withoutLandlock(t, cmd, uint16(source.Listener.Addr().(*net.TCPAddr).Port))
-	said, err := cmd.CombinedOutput()
-	require.NoError(t, err, "%.400s", said)
-	assert.Equal(t, samples, string(said))
+	said, err := cmd.Output()
+	require.NoError(t, err)
+	assert.True(t, samples == string(said), "it wrote %d bytes: %.200q", len(said), said)
 }
 
 func TestTheBrokerOpensNothingOutsideAReadableFolder(t *testing.T) {

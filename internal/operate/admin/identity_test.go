@@ -443,3 +443,33 @@ func TestAFilmThatAnEarlierReleaseDeletedStaysSoInARenamedFolder(t *testing.T) {
 	assert.Equal(t, map[string]string{"x-main": "x", "y-main": "y", "bour": "z"}, s.onAir())
 	assert.Equal(t, 1, s.must(api.Catalog{}, sourceRow("chosen", "/library/films/The Harbour.mp4")).Added)
 }
+
+func TestAddingAFileThatTheImportTookMakesNoSecondTrack(t *testing.T) {
+	s := newShelf(t, map[string]string{"/library/a.mp4": "film", "/library/a.de.srt": "text", "/library/a.de.wav": "dub"})
+	s.must(api.Catalog{}, s.scan("/library/"))
+	before := len(s.filesOf("a").Live.Plan.Listed)
+	for _, file := range []string{"/library/a.de.srt", "/library/a.de.wav"} {
+		result, err := s.client.AddTrack(t.Context(), "a", api.NewTrack{Source: file, TrackLabels: api.TrackLabels{Language: new("de"), Name: new("Ours")}})
+		require.NoError(t, err)
+		assert.Equal(t, "Ours", result.Affected[0].Name)
+		assert.Len(t, s.filesOf("a").Live.Plan.Listed, before, file)
+	}
+}
+
+func TestAWithdrawalReachesACopyThatWasImportedWithIt(t *testing.T) {
+	s := newShelf(t, map[string]string{"/library/a.mp4": "film", "/library/b.mp4": "film"})
+	s.must(api.Catalog{}, s.scan("/library/"))
+	restrictions["withdrawn"](s, "a", "")
+	onAir := s.onAir()
+	known.Bug(t, `should not contain "b"`, func(t require.TestingT) { require.NotContains(t, onAir, "b") })
+}
+
+func TestARestrictedFilmStaysSoWhenItIsRenamedAndEdited(t *testing.T) {
+	s := newShelf(t, map[string]string{"/library/a.mp4": "film"})
+	s.must(api.Catalog{}, s.scan("/library/"))
+	restrictions["withdrawn"](s, "a", "")
+	s.files = map[string]string{"/library/b.mp4": "film, with a tag"}
+	s.must(api.Catalog{}, s.scan("/library/"))
+	onAir := s.onAir()
+	known.Bug(t, `should not contain "b"`, func(t require.TestingT) { require.NotContains(t, onAir, "b") })
+}

@@ -1,11 +1,13 @@
 package webhook
 
 import (
+	"maps"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wick-cluster/wick/internal/known"
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/media"
 )
@@ -50,4 +52,22 @@ func TestAFolderThatWasPutBackFromACopyTellsEveryTitleAgain(t *testing.T) {
 
 func TestATornLineOfTheNoteNamesNoTitle(t *testing.T) {
 	require.Equal(t, []media.TitleID{"a", "b"}, idsIn([]byte(" \nb\nhar \na\nb\n\x00\x00\nligh")))
+}
+
+func TestAReceiverIsCorrectedAfterWholeDisksGoBack(t *testing.T) {
+	simulate(t, func(t *testing.T, w *world) {
+		w.add("a")
+		w.hears(time.Second, "a title.ready")
+		notes, settings := maps.Clone(w.notes), append(w.ledger.Settings(statePrefix), w.hook.Setting())
+		delete(notes, footprintNote) // which would agree with the snapshot's own ledger
+		w.withdrawA(true)
+		w.hears(time.Second, "a title.withdrawn withdrawn")
+		w.restart(func() {
+			w.ledger, w.notes = ledger.OpenMemory(), notes
+			w.add("a")
+			w.apply(ledger.Command{Settings: settings})
+		})
+		heard, _ := w.after(time.Minute)
+		known.Bug(t, "Should NOT be empty", func(t require.TestingT) { require.NotEmpty(t, heard) })
+	})
 }
