@@ -16,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wick-cluster/wick/internal/encode/sandbox"
+	"github.com/wick-cluster/wick/internal/known"
 	"github.com/wick-cluster/wick/internal/need"
 )
 
@@ -124,6 +125,17 @@ func TestAnOldEncoderReadsNoFileOnAKernelWithoutLandlock(t *testing.T) {
 func TestAConfinedProgramReachesOnlyItsSourceWithoutLandlock(t *testing.T) {
 	t.Parallel()
 	assert.Equal(t, []string{"source"}, powers(t, func(cmd *exec.Cmd, port uint16) { withoutLandlock(t, cmd, port) }))
+}
+
+func TestAnOldEncoderReadsNoFileOnAKernelWithoutABroker(t *testing.T) {
+	t.Parallel()
+	olderKernel := "#include <sys/personality.h>" + strings.Replace(oldKernel, "return execv", "personality(UNAME26); return execv", 1)
+	can := powers(t, func(cmd *exec.Cmd, _ uint16) {
+		withoutLandlock(t, cmd, 0)
+		cmd.Path = compile(t, olderKernel)
+	})
+	require.Subset(t, []string{"read"}, can)
+	known.Bug(t, `should not contain "read"`, func(t require.TestingT) { require.NotContains(t, can, "read") })
 }
 
 func TestFFmpegReadsItsSourceWithoutLandlock(t *testing.T) {
