@@ -1095,7 +1095,7 @@ components:
       properties:
         id: {type: string}
         revision: {type: integer, description: 'The one that viewers get; for title.warm, the one that was warmed.'}
-        reason: {type: string, description: 'Withdrawn, embargoed, expired or staged; or what is wrong with its source.'}
+        reason: {type: string, description: 'Withdrawn, embargoed, expired, staged or lost; or what is wrong with its source.'}
     Failure:
       type: object
       description: A segment that could not be made.
