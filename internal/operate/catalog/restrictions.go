@@ -50,7 +50,7 @@ var (
 		`received|acquired|purchased?|submitted|(en|trans)coded|processed|scanned|synced|saved|seen|viewed|played|watched|accessed|theatrical|copyright|event|` +
 		`[mc]time|year|title|name|episode|notes?|comments?|description)(at|on|date|time)?\b`)
 	historyWord = regexp.MustCompile(`^(dat[aeo]|datum|fecha|day|time|datetime|timestamp|utc|дата|日付|日期|de|di|d|du|la|le|el|il|am|em|op|` +
-		`(erstell(ungs)?|änderungs|erscheinungs|veröffentlichungs|aufnahme|produktions|sende)datum|erstellt|geändert|aktualisiert|hinzugefügt|veröffentlicht|erschienen|erstausstrahlung|kinostart|zuletzt|` +
+		`(erstell(ungs)?|änderungs|erscheinungs|veröffentlichungs|aufnahme|sende)datum|erstellt|geändert|aktualisiert|hinzugefügt|veröffentlicht|erschienen|erstausstrahlung|kinostart|zuletzt|` +
 		`création|créé|modification|modifié|ajout|ajouté|sortie|tournage|creación|creado|modificación|modificado|actualización|actualizado|estreno|lanzamiento|publicación|` +
 		`creazione|creato|modifica|uscita|pubblicazione|criação|criado|atualização|atualizado|estreia|lançamento|aangemaakt|gewijzigd|skapad|premiär|utworzenia|premiery|` +
 		`создания|изменения|выхода|премьеры|(作成|更新|公開|発売)日時?|(创建|更新|上映|发布)(日期|时间)|등록일|수정일|개봉일)$`)
