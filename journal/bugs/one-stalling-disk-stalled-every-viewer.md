@@ -8,3 +8,5 @@
 - **Cost:** Cold starts take up to 2.6 s while that lasts. A save that waits over 0.2 s for the last other host writes a third copy, which is swept.
 - **Taken back:** The first fix gave a host only 0.1 s once it had missed a save. That ended the stalls, but put both copies of more segments on one host, and so traded one promise for another.
 - **Rejected:** Freeing every lease's slots when its encode ends. A node that can't save would look empty, and attract every job.
+- **Missed at first:** With two nodes on the slow host, each got 2 s of its own, and 13 starts were refused. They now share one wait (`TestTheNodesOfASlowHostShareOneWait`).
+- **Tried:** Never settling for one host while another is live, with 15 s in place of 2. Nobody stalled, but 23 requests of admitted starts were refused, where none had been. No save can use a disk that takes nothing, so that case stays a known issue.

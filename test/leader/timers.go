@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"iter"
 	"math/rand/v2"
 	"sync"
 	"time"
@@ -118,5 +119,7 @@ func (noCopies) CollectPart(context.Context, member.ID, media.Key, int) ([]byte,
 func (noCopies) SendAhead(member.ID, media.Key, int, []byte) {}
 
 func (noCopies) OnAwaitHost(func(media.Key)) {}
+
+func (noCopies) Peers() iter.Seq[member.ID] { return func(func(member.ID) bool) {} }
 
 func (noCopies) Tight() bool { return false }

@@ -37,6 +37,7 @@ type Inbox struct {
 
 	playheads playheads
 	guesses   guesses
+	refusals  refusals
 
 	mu      sync.Mutex
 	round   Round             // without its asks
@@ -91,7 +92,10 @@ func (in *Inbox) Heartbeat(now time.Time, d *wire.Demand, quorumAge time.Duratio
 	if !p.Proposed.IsZero() {
 		unconfirmed = max(unconfirmed, now.Sub(p.Proposed))
 	}
-	return wire.Answers{Epoch: in.epoch, View: p.View, Confirmed: max(1, d.Sent-unconfirmed), Followed: max(1, d.Sent-quorumAge)}
+	return wire.Answers{
+		Epoch: in.epoch, View: p.View, Confirmed: max(1, d.Sent-unconfirmed), Followed: max(1, d.Sent-quorumAge),
+		Refused: in.refusals.exchange(now, d.Refused),
+	}
 }
 
 // Put takes a node's message, and reports whether any of it should not wait for the queue's next tick.

@@ -119,7 +119,11 @@ func (in *Inbox) read(now time.Time, from member.ID, m *wire.Uplink) (r Round) {
 	if d == nil {
 		return r
 	}
+	for _, viewer := range d.Playing {
+		in.playheads.notePlaying(now, viewer)
+	}
 	for _, a := range d.Arrivals {
+		a.Playing = a.Playing || in.playheads.isPlaying(now, a.Viewer)
 		if openings, ok := in.openings(now, a.Title); ok {
 			r.Arrivals = append(r.Arrivals, Arrival{Arrival: a, From: from, At: now, Openings: openings})
 		}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
+	"github.com/wick-cluster/wick/internal/dispatch/fading"
 	"github.com/wick-cluster/wick/internal/dispatch/playhead"
 	"github.com/wick-cluster/wick/internal/dispatch/wire"
 )
@@ -13,6 +14,21 @@ import (
 type playheads struct {
 	mu    sync.Mutex
 	table playhead.Table
+	// onSaved is those who play saved segments, of which the queue hears nothing.
+	onSaved fading.Map[wire.ViewerID, struct{}]
+}
+
+func (p *playheads) notePlaying(now time.Time, viewer wire.ViewerID) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.onSaved.Put(now, viewer, struct{}{})
+}
+
+func (p *playheads) isPlaying(now time.Time, viewer wire.ViewerID) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	_, playing := p.onSaved.Get(now, viewer)
+	return playing
 }
 
 func (p *playheads) follow(now time.Time, r *wire.Request) playhead.Estimate {

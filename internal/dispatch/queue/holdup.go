@@ -16,6 +16,9 @@ import (
 
 // tellState answers a restated ask.
 func (q *Queue) tellState(now time.Time, a *inbox.Ask, j *job) {
+	if q.builders[j.plan.Build] > 0 { // a job that is far back in the queue has not been offered since they returned
+		j.unserved = time.Time{}
+	}
 	if !j.unserved.IsZero() && now.Sub(j.unserved) >= slack { // a disk that has just recovered has yet to say so
 		q.answer(a.From, q.whyUnserved(now, j))
 		return

@@ -172,3 +172,24 @@ func TestANewCoordinatorLearnsWhoPlaysOnUnsaved(t *testing.T) {
 	}
 	require.Contains(t, r.follow, key("t", 19))
 }
+
+func TestAJobThatOnceHadNoWorkerOnlyWaitsItsTurnWhenTheyAreBack(t *testing.T) {
+	r := newRig(t, 2, 1)
+	r.fault = "catching up"
+	r.pass(100 * time.Millisecond)
+	asks := make([]wire.Ask, 20)
+	for i := range asks {
+		asks[i] = wire.Ask{Key: key("t", uint32(10*i)), Need: wire.Segment, Start: wire.Continues, Due: 8 * time.Second}
+	}
+	r.ask(1, asks...)
+	r.fault = ""
+	for range 5 {
+		r.pass(time.Second)
+		for _, ask := range asks {
+			ask.Again = true
+			r.ask(1, ask)
+		}
+	}
+	require.NotEmpty(t, r.grants)
+	require.Empty(t, r.answers)
+}

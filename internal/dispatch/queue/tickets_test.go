@@ -113,17 +113,18 @@ func TestAReloadInASavedStretchKeepsItsLadder(t *testing.T) {
 }
 
 func TestAReloadAtAnotherNodeKeepsItsLadder(t *testing.T) {
-	rungs := rungsAfterReload(t, false)
-	known.Bug(t, "actual *: 0", func(t require.TestingT) { require.Equal(t, media.Tiers, rungs) })
+	require.Equal(t, media.Tiers, rungsAfterReload(t, false, 7))
+	require.Zero(t, rungsAfterReload(t, false, 8), "a ticket alone does not show that its viewer is watching")
 }
 
 // rungsAfterReload is what a full cluster gives a viewer who had the whole ladder, and is playing saved segments.
-func rungsAfterReload(t *testing.T, atItsOwnNode bool) int {
+func rungsAfterReload(t *testing.T, atItsOwnNode bool, playingElsewhere ...wire.ViewerID) int {
 	r := newRig(t, 1, 1)
 	arrival := wire.Arrival{Title: "a", Number: 1, Unsaved: wire.Unsaved{1, 1, 1, 1}, Viewer: 7, Had: media.Tiers, Playing: atItsOwnNode}
 	for index := range uint32(20) {
 		r.ask(1, wire.Ask{Key: key("other", 10*index), Need: wire.Segment, Start: wire.Continues, Ahead: 1})
 	}
+	r.demand(2, &wire.Demand{Playing: playingElsewhere})
 	r.pass(time.Second)
 	r.demand(1, &wire.Demand{Arrivals: []wire.Arrival{arrival}})
 	r.pass(time.Second)

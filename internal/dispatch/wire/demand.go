@@ -35,7 +35,21 @@ type Demand struct {
 	Booked float64 `cbor:"12,keyasint,omitempty"`
 	// Guesses are made only for viewers who have tickets.
 	Guesses []Guess `cbor:"30,keyasint,omitempty"`
+	// Refused goes only with Sent, and lists the starts that the origin has refused since the last.
+	Refused []RefusedStart `cbor:"50,keyasint,omitempty"`
+	// Playing lists viewers who have fetched saved video while slots are short.
+	Playing []ViewerID `cbor:"51,keyasint,omitempty"`
 }
+
+// RefusedStart is a start with a ticket that was refused while nothing could be saved.
+type RefusedStart struct {
+	_      struct{} `cbor:",toarray"`
+	Viewer ViewerID
+	Key    media.Key
+}
+
+// MaxRefusedStarts bounds those of one message. They are few, since admission lets nobody in at such a time.
+const MaxRefusedStarts = 256
 
 // PollEvery is how often a player asks for its Cap.
 const PollEvery = 4 * time.Second
@@ -98,7 +112,7 @@ type Arrival struct {
 	LiteShare float64 `cbor:"19,keyasint,omitempty"`
 	// HasSource says that the title has its source on standby, which any short ladder includes.
 	HasSource bool `cbor:"20,keyasint,omitempty"`
-	// Playing says that the origin has lately had a request for a segment with the ticket that the viewer returns with.
+	// Playing says that an origin has lately had a request for a segment with the ticket that the viewer returns with.
 	Playing bool `cbor:"21,keyasint,omitempty"`
 }
 
@@ -116,6 +130,8 @@ type Verdict struct {
 	Refusal Refusal `cbor:"3,keyasint,omitempty"`
 	// Lite, with Rungs at 1, gives the viewer media.LastResort in place of that tier.
 	Lite bool `cbor:"9,keyasint,omitempty"`
+	// Delayed is the origin's own note that the viewer waited for room on the disks, or for a coordinator.
+	Delayed bool `cbor:"-"`
 }
 
 // Refusal is why a viewer was not admitted.
@@ -203,6 +219,8 @@ type Answers struct {
 	Unrecorded []saved.Claim `cbor:"50,keyasint,omitempty"`
 	// Followed is like Confirmed, but also counts a majority that answers and can't write.
 	Followed time.Duration `cbor:"51,keyasint,omitempty"`
+	// Refused lists the starts that any origin has just refused.
+	Refused []RefusedStart `cbor:"52,keyasint,omitempty"`
 }
 
 // SlightHoldUp is the time that a start can lose, and still be counted on to come in time.

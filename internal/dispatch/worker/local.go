@@ -21,11 +21,20 @@ type localWait struct {
 
 // MakeLocally encodes a segment on this node, without a coordinator. That is for a start that can reach no
 // holder, and for a viewer who is watching while the cluster can't save. The channel gives the bytes, unchecked,
-// if they are made before ctx ends.
+// if they are made before ctx ends. For a viewer who is watching, another member makes what this node can not.
 func (w *Worker) MakeLocally(ctx context.Context, plan *media.Plan, key media.Key, priority media.Priority) <-chan []byte {
 	made := make(chan []byte, 1)
+	if !w.beginLocal(ctx, plan, key, priority, made) && priority != media.Start {
+		go w.borrow(ctx, makeRequest{key, *plan}, made)
+	}
+	return made
+}
+
+// beginLocal reports whether this node can make a segment. If so, made gets the bytes, unless ctx ends first.
+func (w *Worker) beginLocal(ctx context.Context, plan *media.Plan, key media.Key, priority media.Priority, made chan<- []byte) (able bool) {
 	w.event(func(now time.Time) {
-		if !slices.Contains(w.builds.names, plan.Build) || w.Audit.Erred() != "" {
+		able = w.Slots > 0 && slices.Contains(w.builds.names, plan.Build) && w.Audit.Erred() == ""
+		if !able {
 			return
 		}
 		if w.local[key] == nil {
@@ -41,7 +50,7 @@ func (w *Worker) MakeLocally(ctx context.Context, plan *media.Plan, key media.Ke
 	context.AfterFunc(ctx, func() {
 		w.event(func(now time.Time) { w.leaveLocal(now, key, made) })
 	})
-	return made
+	return able
 }
 
 func (w *Worker) leaveLocal(now time.Time, key media.Key, made chan<- []byte) {

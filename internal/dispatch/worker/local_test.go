@@ -1,9 +1,12 @@
 package worker
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"iter"
 	"log/slog"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -13,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
+	"github.com/wick-cluster/wick/internal/cluster/peer"
 	"github.com/wick-cluster/wick/internal/cluster/peer/peertest"
 	"github.com/wick-cluster/wick/internal/dispatch/audit"
 	"github.com/wick-cluster/wick/internal/dispatch/wire"
@@ -32,6 +36,7 @@ const (
 type fullCluster struct {
 	encode.Encoder
 	Copies
+	build   string       // in place of the stand-in
 	crashes atomic.Int32 // that are still to come
 }
 
@@ -40,8 +45,10 @@ func (*fullCluster) OnAwaitHost(func(media.Key))       {}
 func (*fullCluster) Tight() bool                       { return true }
 func (*fullCluster) Cost(encode.Part) encode.Cost      { return encode.Cost{Price: partTakes} }
 
-func (*fullCluster) Builds(context.Context) ([]string, error) {
-	return []string{media.StandInBuild}, nil
+func (*fullCluster) Peers() iter.Seq[member.ID] { return slices.Values([]member.ID{2, 3}) }
+
+func (c *fullCluster) Builds(context.Context) ([]string, error) {
+	return []string{cmp.Or(c.build, media.StandInBuild)}, nil
 }
 
 func (*fullCluster) Join(*media.Plan, media.Key, [][]byte) ([]byte, error) {
@@ -68,8 +75,12 @@ func (timedTask) Progress() encode.Progress { return encode.Progress{} }
 func (t timedTask) Cancel()                 { t.Stop() }
 
 func (c *fullCluster) startWorker(t *testing.T) *Worker {
+	return c.startOn(t, peertest.InMemory(t, 1).Net(1), 4)
+}
+
+func (c *fullCluster) startOn(t *testing.T, net *peer.Network, slots int) *Worker {
 	w := New(Config{
-		Slots: 4, Net: peertest.InMemory(t, 1).Net(1), Consensus: c, Encoder: c, Copies: c, Audit: audit.New(audit.Config{}),
+		Slots: slots, Net: net, Consensus: c, Encoder: c, Copies: c, Audit: audit.New(audit.Config{}),
 		Log: slog.New(slog.DiscardHandler), Metrics: prometheus.NewRegistry(),
 	})
 	go w.Run(t.Context())
@@ -108,4 +119,20 @@ func TestALocalEncodeIsTriedAgainAfterACrash(t *testing.T) {
 		time.Sleep(time.Second)
 		require.Len(t, made, 1)
 	})
+}
+
+func TestAViewerPlaysOnThroughFullDisksAtANodeThatCanNotEncode(t *testing.T) {
+	for build, slots := range map[string]int{"another encoder": 4, media.StandInBuild: 0} {
+		synctest.Test(t, func(t *testing.T) {
+			peers, unable := peertest.InMemory(t, 3), &fullCluster{build: build}
+			asked := unable.startOn(t, peers.Net(1), slots)
+			unable.startOn(t, peers.Net(2), slots)
+			new(fullCluster).startOn(t, peers.Net(3), 4)
+
+			made := asked.MakeLocally(t.Context(), &plan, segment, media.Playback)
+			time.Sleep(2 * partTakes)
+			require.Len(t, made, 1, "%d slots with %s", slots, build)
+			require.Equal(t, segmentsBytes, string(<-made))
+		})
+	}
 }

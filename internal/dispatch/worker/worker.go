@@ -9,6 +9,7 @@ package worker
 import (
 	"cmp"
 	"context"
+	"iter"
 	"log/slog"
 	"strings"
 	"sync"
@@ -38,6 +39,7 @@ type Copies interface {
 	LeavePart(ctx context.Context, at member.ID, key media.Key, part int, output []byte) error
 	CollectPart(ctx context.Context, from member.ID, key media.Key, part int) ([]byte, error)
 	OnAwaitHost(func(media.Key))
+	Peers() iter.Seq[member.ID]
 	Tight() bool
 }
 
@@ -99,6 +101,7 @@ func New(c Config) *Worker {
 	c.Net.Handle(peer.Orders, w.obey)
 	peer.HandleCall(c.Net, partPath, w.receivePart)
 	c.Net.OpenToWorkers("POST " + partPath)
+	peer.HandleCall(c.Net, makePath, w.makeForPeer)
 	return w
 }
 

@@ -33,9 +33,8 @@ const (
 type admissions struct {
 	spent          time.Duration // of the last view's credit
 	arrivals       uint64
-	pendingViewers []*pendingViewer                         // oldest first
-	admitted       fading.Map[media.TitleID, time.Time]     // until a request begins the title, which a new coordinator could not tell
-	waitedForRoom  fading.Map[wire.ViewerID, time.Duration] // until the viewer's first request for video
+	pendingViewers []*pendingViewer                     // oldest first
+	admitted       fading.Map[media.TitleID, time.Time] // until a request begins the title, which a new coordinator could not tell
 	risked         []media.TitleID
 	riskedAt       time.Time
 	// lost is the share of saved segments that lately had to be made again. To a new viewer, those are unsaved.
@@ -76,8 +75,7 @@ func (t *Table) admit(now, came time.Time, title *media.Title, a wire.Arrival, w
 	}
 	original := a
 	again := func(now time.Time) {
-		t.waitedForRoom.Put(now, original.Viewer, now.Sub(came))
-		t.admit(now, came, title, original, wake)
+		t.admit(now, came, title, original, markDelayed(wake))
 	}
 	saved := a.Unsaved == wire.Unsaved{}
 	for r, unsaved := range a.Unsaved {
@@ -105,6 +103,14 @@ func (t *Table) admit(now, came time.Time, title *media.Title, a wire.Arrival, w
 			return
 		}
 		t.pendingViewers = append(t.pendingViewers, k)
+	}
+}
+
+// markDelayed has a verdict say that its viewer has lost time of which the coordinator knows nothing.
+func markDelayed(wake func(wire.Verdict)) func(wire.Verdict) {
+	return func(v wire.Verdict) {
+		v.Delayed = true
+		wake(v)
 	}
 }
 
@@ -190,7 +196,7 @@ func (t *Table) tickAdmissions(now time.Time, newEpoch bool) {
 	for _, k := range pendingViewers {
 		forRoom := k.forRoom
 		if newEpoch && !forRoom {
-			k.asked = now
+			k.asked, k.wake = now, markDelayed(k.wake)
 		}
 		delayIsExplained := forRoom || t.hasLine()
 		patience := VerdictWithin(k.Waits && delayIsExplained)
@@ -237,7 +243,7 @@ func (t *Table) decideAlone(now time.Time, k *pendingViewer) (answered bool) {
 	switch {
 	case outage && !k.Cold, // without a majority nothing is encoded, so a viewer can only play what is saved
 		few && !t.hasLine():
-		t.letIn(now, k.Arrival, k.wake)
+		t.letIn(now, k.Arrival, markDelayed(k.wake))
 	case passedOver && !outage:
 		k.wake(wire.Verdict{Refusal: wire.NoSlots})
 	case t.mayBeFailover(now) && !k.outOfTime(now):

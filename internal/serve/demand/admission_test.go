@@ -208,3 +208,19 @@ func TestAnOriginVouchesForAReloadOnlyWhileItsViewerPlays(t *testing.T) {
 	p.pass(time.Minute)
 	require.False(t, vouches(7))
 }
+
+func TestTheCoordinatorHearsWhoPlaysSavedSegmentsOnlyWhileSlotsAreShort(t *testing.T) {
+	for isFull, want := range map[bool][]wire.ViewerID{false: nil, true: {7}} {
+		r := watching()
+		r.Viewer = 7
+		var told []wire.ViewerID
+		table := demand.NewTable(r.Arrived, func(d *wire.Demand, _ bool) bool {
+			told = append(told, d.Playing...)
+			return true
+		})
+		table.Hear(r.Arrived, &wire.Answers{View: &wire.View{Full: isFull}})
+		table.Seen(r.Arrived, r, demand.Surroundings{})
+		table.Tick(r.Arrived)
+		require.Equal(t, want, told)
+	}
+}

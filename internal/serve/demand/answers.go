@@ -44,6 +44,7 @@ func (t *Table) Hear(now time.Time, m *wire.Answers) (current bool) {
 	t.hearOfMajority(now, m)
 	t.hearVerdicts(now, m.Verdicts)
 	t.hearCaps(m.Caps)
+	t.hearRefusals(now, m.Refused)
 	t.hearUnrecorded(m.Unrecorded)
 	if m.Epoch > t.epoch {
 		t.epoch, t.pending.Booked = m.Epoch, t.view.Booked

@@ -63,6 +63,12 @@ func (t *Table) Reconnected() {
 	}
 }
 
+// addHeartbeat has the next message call for a View.
+func (t *Table) addHeartbeat(now time.Time) {
+	t.beat, t.pending.Sent = now, max(1, now.Sub(t.born))
+	t.pending.Refused, t.untold = t.untold, nil
+}
+
 // restate is Tick. For a new epoch it restates every wait, whether or not that is due.
 func (t *Table) restate(now time.Time, newEpoch bool) {
 	t.pauses.noteTick(now)
@@ -102,7 +108,7 @@ func (t *Table) restate(now time.Time, newEpoch bool) {
 	t.tickAdmissions(now, newEpoch)
 	t.expirePolls(now)
 	if newEpoch || now.Sub(t.beat) > wire.DemandEvery-TickEvery/2 {
-		t.beat, t.pending.Sent = now, max(1, now.Sub(t.born))
+		t.addHeartbeat(now)
 	}
 	if t.pending.Sent > 0 || len(t.pending.Asks)+len(t.pending.Requests)+len(t.pending.Arrivals) > 0 {
 		t.flush(hurry)
@@ -110,7 +116,7 @@ func (t *Table) restate(now time.Time, newEpoch bool) {
 	for _, waiter := range refused {
 		t.remove(waiter) // the coordinator is not told, so the job goes on and a retry finds it
 		if waiter.viewer != 0 && waiter.hasNotPlayed() {
-			t.refused.Put(now, visitOf(waiter.viewer, waiter.wait.ask.Key), struct{}{})
+			t.noteRefusal(now, waiter)
 		}
 		waiter.wake(Outcome{Start: waiter.Starts}, t.refusal(now, waiter))
 	}

@@ -55,8 +55,11 @@ type Hint struct {
 	Skips       bool // it would go on without a segment that was refused
 }
 
-// DeclaresStart reports whether the player says that it begins playback. It also says Startup after a stall.
-func (h Hint) DeclaresStart() bool { return h.Startup && !h.Starved }
+// DeclaresStart reports whether the player says that it begins playback. It also says Startup after a stall, and
+// while it fills a buffer that it is already playing from.
+func (h Hint) DeclaresStart() bool {
+	return h.Startup && !h.Starved && h.Buffer == 0 && h.Deadline == 0
+}
 
 // Request is a request for a segment.
 type Request struct {
@@ -64,9 +67,10 @@ type Request struct {
 	Key     media.Key
 	Hint    Hint
 	Arrived time.Time
-	// Viewer and Admitted are those of its ticket, if it has one.
+	// Viewer, Admitted and Delayed are those of its ticket, if it has one.
 	Viewer   wire.ViewerID
 	Admitted time.Time
+	Delayed  time.Duration
 }
 
 // Visitor is a viewer who opens a title.
@@ -146,6 +150,7 @@ func (c *Client) Run(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case <-ticker.C:
+			c.listenAfterPause()
 			c.locked(c.tick)
 		}
 	}
@@ -171,7 +176,10 @@ func (c *Client) Admit(ctx context.Context, title *media.Title, v Visitor) wire.
 	arrival.Viewer, arrival.Had = v.Viewer, v.Had
 	c.locked(func(now time.Time) { c.table.Admit(now, title, arrival, func(v wire.Verdict) { answer <- v }) })
 	if len(answer) == 0 { // a warm start has no time to wait for the next tick as well
-		defer time.AfterFunc(VerdictWithin(false), func() { c.locked(c.table.Tick) }).Stop()
+		defer time.AfterFunc(VerdictWithin(false), func() {
+			c.listenAfterPause()
+			c.locked(c.table.Tick)
+		}).Stop()
 	}
 	select {
 	case verdict := <-answer:

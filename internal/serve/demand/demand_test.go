@@ -34,6 +34,7 @@ type rig struct {
 	*demand.Client
 	peers  *peertest.Cluster
 	leader atomic.Uint32
+	pause  func()
 	asks   [4]chan wire.Ask
 }
 
@@ -67,8 +68,15 @@ func newRig(t *testing.T, view wire.View) *rig {
 		})
 	}
 	r.Client = demand.New(demand.Config{Net: r.peers.Net(1), Consensus: r, Ledger: r, Log: slog.New(slog.DiscardHandler)})
-	go r.Run(t.Context())
+	r.run(t)
 	return r
+}
+
+// run has the node tick until r.pause is called.
+func (r *rig) run(t *testing.T) {
+	ctx, cancel := context.WithCancel(t.Context())
+	r.pause = cancel
+	go r.Run(ctx)
 }
 
 func (r *rig) send(from member.ID, m wire.Answers) {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/dispatch/wire"
 	"github.com/wick-cluster/wick/internal/media"
 	"github.com/wick-cluster/wick/internal/serve/demand"
@@ -226,14 +227,19 @@ func TestADeclaredStartIsJudgedByItsOwnTicket(t *testing.T) {
 func startAfterWaitingForRoom(t *testing.T, sameNode bool) (refusedAfter time.Duration) {
 	p, r := newAdmissionRig(wire.View{Credit: time.Minute, Room: room.Outlook{Closed: true}}), request()
 	r.Viewer, r.Admitted = 7, p.now
-	if sameNode {
-		p.Admit(p.now, title, wire.Arrival{Title: title.ID, Viewer: r.Viewer, Unsaved: wire.Unsaved{1, 1, 1, 1}, Cold: true, Waits: true},
-			func(v wire.Verdict) { require.Equal(t, whole, v) })
-	}
+	p.Admit(p.now, title, wire.Arrival{Title: title.ID, Viewer: r.Viewer, Unsaved: wire.Unsaved{1, 1, 1, 1}, Cold: true, Waits: true},
+		func(v wire.Verdict) {
+			require.Equal(t, wire.Verdict{Rungs: whole.Rungs, Delayed: true}, v)
+			r.Delayed = p.now.Sub(r.Admitted)
+		})
 	p.pass(2*time.Second - demand.TickEvery)
 	p.view.Room.Closed = false
 	p.pass(demand.TickEvery)
 
+	if !sameNode {
+		p = newAdmissionRig(wire.View{})
+		p.pass(2 * time.Second)
+	}
 	r.Arrived = p.now
 	p.Await(p.now, r, demand.Surroundings{}, func(demand.Outcome, error) { refusedAfter = p.now.Sub(r.Admitted) })
 	p.pass(10 * time.Second)
@@ -243,4 +249,21 @@ func startAfterWaitingForRoom(t *testing.T, sameNode bool) (refusedAfter time.Du
 
 func TestAWaitForRoomCountsTowardsAStartsTime(t *testing.T) {
 	require.Less(t, startAfterWaitingForRoom(t, true), 3*time.Second)
+}
+
+func TestAWaitForRoomCountsAtAnotherNodeToo(t *testing.T) {
+	require.Less(t, startAfterWaitingForRoom(t, false), 3*time.Second)
+}
+
+func TestAWaitThroughAnElectionCountsTowardsAStartsTime(t *testing.T) {
+	for epoch, want := range map[member.Epoch]bool{1: false, 2: true} {
+		p := newAdmissionRig(wire.View{})
+		var got wire.Verdict
+		arrival := wire.Arrival{Title: title.ID, Unsaved: wire.Unsaved{1, 1, 1, 1}, Cold: true, Waits: true}
+		p.Admit(p.now, title, arrival, func(v wire.Verdict) { got = v })
+		p.view.Epoch = epoch
+		p.pass(time.Second)
+		p.Hear(p.now, &wire.Answers{Epoch: epoch, Verdicts: []wire.Verdict{{Number: 1, Rungs: 1}}})
+		require.Equal(t, wire.Verdict{Number: 1, Rungs: 1, Delayed: want}, got)
+	}
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/wick-cluster/wick/internal/dispatch/wire"
 	"github.com/wick-cluster/wick/internal/known"
+	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/media"
 	"github.com/wick-cluster/wick/internal/serve/demand"
 )
@@ -42,48 +43,9 @@ func TestASeekToJustAfterASavedSegmentIsRefusedInTime(t *testing.T) {
 	})
 }
 
-func TestAWaitForRoomCountsAtAnotherNodeToo(t *testing.T) {
-	took := startAfterWaitingForRoom(t, false)
-	known.Excess(t, took, 3*time.Second, 4500*time.Millisecond)
-}
-
 func TestAStartOfAPlayerThatSkipsIsAnsweredInTime(t *testing.T) {
 	answered := answeredInTime(demand.Hint{Skips: true}, demand.Surroundings{}, goesOn)
 	known.Bug(t, "Should be true", func(t require.TestingT) { require.True(t, answered) })
-}
-
-func TestANodeThatPausesTwiceBeforeItReadsItsLinkRefusesNobodyWhoIsWatching(t *testing.T) {
-	p, answer := pauseWithRequest(watching().Hint, 2*time.Second)
-	p.now = p.now.Add(2 * time.Second)
-	p.Tick(p.now)
-	p.pass(time.Second) // the coordinator's answers were there all along
-	known.Bug(t, "no majority", func(t require.TestingT) { require.NoError(t, *answer) })
-}
-
-func TestAViewerPlaysOnThroughFullDisksAtANodeThatCanNotEncode(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		r, _ := newEncodingRig(t, full)
-		r.MakeLocally = func(context.Context, *media.Plan, media.Key, media.Priority) <-chan []byte { return nil }
-		ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
-		defer cancel()
-		_, err := r.Await(ctx, watching())
-		known.Bug(t, "deadline exceeded", func(t require.TestingT) { require.NoError(t, err) })
-	})
-}
-
-func TestAResumeThatAnotherNodeRefusedGetsNothingUnsaved(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		first, _ := newEncodingRig(t, full)
-		second, _ := newEncodingRig(t, full)
-		resume := request()
-		resume.Viewer, resume.Admitted = 7, time.Now()
-		_, err := first.Await(t.Context(), resume)
-		require.ErrorIs(t, err, demand.ErrNoWorker)
-
-		resume.Arrived = time.Now()
-		outcome, _ := second.Await(t.Context(), resume)
-		known.Bug(t, "Should be false", func(t require.TestingT) { require.False(t, outcome.Unsaved) })
-	})
 }
 
 // The coordinator ranks such a viewer as if it held nothing, and so before those who really are running dry.
@@ -95,4 +57,52 @@ func TestAViewerWhoComesFromACDNsOpeningIsNoStart(t *testing.T) {
 	r.Key.Index = 15
 	starts := p.Seen(p.now, r, demand.Surroundings{Ahead: 1})
 	known.Bug(t, "Should be false", func(t require.TestingT) { require.False(t, starts) })
+}
+
+func TestTheNextSegmentIsMadeAheadOnFullDisks(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, encodes := newEncodingRig(t, full)
+		requireUnsaved(t, r, watching())
+		time.Sleep(media.SegmentLength)
+		known.Bug(t, "actual *: 1", func(t require.TestingT) { require.Equal(t, 2, int(encodes.Load())) })
+	})
+}
+
+func TestAColdStartIsServedWhileABareMajorityStalls(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, _ := newEncodingRig(t, withUp(1, 2))
+		r.stall(wire.Answers{})
+		_, err := r.Await(t.Context(), request())
+		known.Bug(t, "no majority", func(t require.TestingT) { require.NoError(t, err) })
+	})
+}
+
+// All that node 1 sees is the same as in TestANodeThatIsCutOffFromABareMajorityServesNothingUnsaved, until the stall ends.
+func TestAWatcherDoesNotWaitForABareMajorityWhoseMissingNodesAreSilent(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const stall = 5 * time.Second
+		r, _ := newEncodingRig(t, withUp(1, 2))
+		r.peers.Partition(3)
+		r.stall(wire.Answers{})
+		time.AfterFunc(stall, func() { r.send(2, wire.Answers{Answers: []wire.Answer{{Key: key, Record: record}}}) })
+		q := watching()
+		_, err := r.Await(t.Context(), q)
+		require.NoError(t, err)
+		known.Excess(t, time.Since(q.Arrived), demand.RefuseAfter, stall+demand.TickEvery)
+	})
+}
+
+func TestAWarmStartThatIsEncodedAgainIsAnsweredInASecond(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const encode = 1500 * time.Millisecond
+		r, _ := newEncodingRig(t, withUp(1, 2, 3))
+		r.MakeLocally = func(context.Context, *media.Plan, media.Key, media.Priority) <-chan []byte {
+			made := make(chan []byte, 1)
+			time.AfterFunc(encode, func() { made <- ownBytes })
+			return made
+		}
+		q := request()
+		_, _ = r.Rebuild(t.Context(), q, ledger.Record{Digest: media.Sum(ownBytes)}, media.Start) // a refusal would do too
+		known.Excess(t, time.Since(q.Arrived), time.Second, encode)
+	})
 }

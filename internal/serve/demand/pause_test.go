@@ -1,7 +1,9 @@
 package demand_test
 
 import (
+	"context"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -54,5 +56,31 @@ func TestANodeThatPausedDoesNotTakeASlowMajorityForALostOne(t *testing.T) {
 			p.Hear(p.now, &wire.Answers{Epoch: p.view.Epoch, Followed: p.now.Sub(p.born)})
 		}
 		require.NoError(t, *answer, "after %v", pause)
+	}
+}
+
+func TestANodeThatPausesTwiceBeforeItReadsItsLinkRefusesNobodyWhoIsWatching(t *testing.T) {
+	for isCutOff, want := range map[bool]error{false: context.DeadlineExceeded, true: demand.ErrNoMajority} {
+		synctest.Test(t, func(t *testing.T) {
+			r := newRig(t, wire.View{})
+			go func() {
+				time.Sleep(time.Second)
+				r.peers.Partition(1) // so that it reads nothing between its pauses
+				for second := range 2 {
+					r.pause()
+					time.Sleep(2 * time.Second)
+					if second == 1 && !isCutOff {
+						r.peers.Heal()
+					}
+					r.run(t)
+					time.Sleep(demand.TickEvery * 5 / 2)
+				}
+			}()
+			ctx, cancel := context.WithTimeout(t.Context(), 7*time.Second)
+			defer cancel()
+			_, err := r.Await(ctx, watching())
+			<-ctx.Done()
+			require.ErrorIs(t, err, want)
+		})
 	}
 }

@@ -19,8 +19,8 @@ import (
 func (t *Table) Seen(now time.Time, r Request, s Surroundings) (starts bool) {
 	request := t.follow(now, r, s)
 	t.serve(now, r.Viewer, r.Key)
-	if r.Key.Rendition.Kind() == media.Video {
-		t.waitedForRoom.Delete(r.Viewer)
+	if r.Viewer != 0 && r.Key.Rendition.Kind() == media.Video && t.slotsAreShort() { // it may reload at any node
+		t.pending.Playing = append(t.pending.Playing, r.Viewer)
 	}
 	t.lost -= t.lost / lostMemory
 	// Behind a balancer most hits look like starts. But admission waits only for a ticket's first request.
@@ -146,12 +146,10 @@ func (t *Table) guess(now time.Time, key media.Key) (wire.Start, time.Duration) 
 // timeLostInAdmission is how much sooner a new viewer's first request must be answered. Its start is timed from its
 // multivariant playlist, so the wait for admission counts. A ticket's age shows that wait only if it is short, since a
 // long one may be the player's own delay. The coordinator lets nobody out of its line who lacks the time to start. It
-// knows nothing of a wait for room on the disks, so this node remembers that.
-func (t *Table) timeLostInAdmission(now time.Time, r Request) time.Duration {
-	waited, known := t.waitedForRoom.Get(now, r.Viewer)
-	if known && r.Arrived.Sub(r.Admitted) < RefuseAfter && r.Key.Rendition.Kind() == media.Video {
-		t.waitedForRoom.Delete(r.Viewer)
-		return max(0, waited-TickEvery)
+// knows nothing of a wait for room on the disks or through an election, so the ticket states that.
+func (r *Request) timeLostInAdmission() time.Duration {
+	if r.Delayed > 0 && r.Arrived.Sub(r.Admitted) < RefuseAfter && r.Key.Rendition.Kind() == media.Video {
+		return max(0, r.Delayed-TickEvery)
 	}
 	lost := r.Arrived.Sub(r.Admitted) - encodeGrace
 	if lost < 0 || lost > wire.SlightHoldUp {
@@ -194,7 +192,7 @@ func (t *Table) join(now time.Time, request wire.Request, r Request, follows boo
 		probes:        r.Hint.Probe,
 		viewer:        request.Viewer,
 		wait:          w,
-		arrived:       r.Arrived.Add(-t.timeLostInAdmission(now, r)),
+		arrived:       r.Arrived.Add(-r.timeLostInAdmission()),
 		joined:        now,
 		wake:          wake,
 		came:          r.Arrived,

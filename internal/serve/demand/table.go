@@ -53,6 +53,7 @@ type Table struct {
 	born, beat    time.Time
 	served        fading.Map[visit, int]      // requests that have not been continued
 	refused       fading.Map[visit, struct{}] // starts that had tickets
+	untold        []wire.RefusedStart         // until the next heartbeat
 	playheads     playhead.Table
 	waits         map[media.Key][]*wait
 	pending       wire.Demand

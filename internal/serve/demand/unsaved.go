@@ -61,6 +61,30 @@ func (waiter *Waiter) hasNotPlayed() bool {
 	return waiter.newcomer() && !mayBeWatching
 }
 
+// noteRefusal keeps a refused newcomer from passing for a viewer who is watching when it retries, here or at another node.
+func (t *Table) noteRefusal(now time.Time, waiter *Waiter) {
+	key := waiter.wait.ask.Key
+	t.refused.Put(now, visitOf(waiter.viewer, key), struct{}{})
+	cannotSave := t.hasNoRoom() || t.commitsAreSlow(now)
+	if cannotSave && len(t.untold) < wire.MaxRefusedStarts {
+		t.untold = append(t.untold, wire.RefusedStart{Viewer: waiter.viewer, Key: key})
+	}
+}
+
+// hearRefusals takes those of all nodes. A quick retry may be waiting already.
+func (t *Table) hearRefusals(now time.Time, starts []wire.RefusedStart) {
+	for _, start := range starts {
+		t.refused.Put(now, visitOf(start.Viewer, start.Key), struct{}{})
+		for _, w := range t.waits[start.Key] {
+			for _, waiter := range w.waiters {
+				if waiter.viewer == start.Viewer && t.isDeclared(now, Request{Viewer: start.Viewer, Key: start.Key}) {
+					waiter.declared = true
+				}
+			}
+		}
+	}
+}
+
 // offerUnsaved applies the rule to the requests of a wait. It reports whether the coordinator should be asked how their job stands.
 func (t *Table) offerUnsaved(now time.Time, w *wait) (ask bool) {
 	noRoom, slow := t.hasNoRoom(), t.commitsAreSlow(now)

@@ -12,6 +12,7 @@ import (
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/cluster/peer"
+	"github.com/wick-cluster/wick/internal/dispatch/inbox"
 	"github.com/wick-cluster/wick/internal/dispatch/wire"
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/media"
@@ -333,4 +334,34 @@ func TestAnElectionOnFullDisksDropsNoViewerWhoHasNoTicket(t *testing.T) {
 		_, err = r.Await(t.Context(), request())
 		require.ErrorIs(t, err, demand.ErrNoWorker, "the new coordinator knows who is watching by now")
 	})
+}
+
+func TestAResumeThatAnotherNodeRefusedGetsNothingUnsaved(t *testing.T) {
+	for _, retryAfter := range []time.Duration{0, 2 * time.Second} {
+		synctest.Test(t, func(t *testing.T) {
+			coordinator := inbox.New(time.Now(), 2, nil, nil)
+			var nodes [3]*rig
+			for i := range nodes {
+				r, _ := newEncodingRig(t, full)
+				r.peers.Net(2).Handle(peer.Uplink, func(_ member.ID, data []byte) {
+					var m wire.Uplink
+					assert.NoError(t, wire.Decode(data, &m))
+					coordinator.Publish(inbox.Pulse{At: time.Now(), View: &full})
+					r.send(2, coordinator.Heartbeat(time.Now(), m.Demand, 0))
+				})
+				nodes[i] = r
+			}
+			resume := request()
+			resume.Viewer, resume.Admitted = 7, time.Now()
+			for _, r := range nodes {
+				resume.Arrived = time.Now()
+				_, err := r.Await(t.Context(), resume)
+				require.ErrorIs(t, err, demand.ErrNoWorker)
+				time.Sleep(retryAfter)
+			}
+
+			resume.Viewer, resume.Arrived = 8, time.Now() // whom nobody has refused
+			requireUnsaved(t, nodes[2], resume)
+		})
+	}
 }

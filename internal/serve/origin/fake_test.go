@@ -202,14 +202,17 @@ func (w *world) Opens(demand.Request) {}
 
 func (w *world) Guess(_ *media.Plan, g wire.Guess) { w.begun = append(w.begun, g.Key) }
 
+func (*world) Has(member.Version) bool { return true }
+
 func (w *world) TicketKey() []byte { return w.ticketKey }
 
 func (w *world) Admit(_ context.Context, _ *media.Title, v demand.Visitor) wire.Verdict {
+	came := time.Now()
 	w.onAdmit()
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.visitors = append(w.visitors, v)
-	return wire.Verdict{Refusal: w.refusal, Rungs: len(media.Ladder) - w.rungsCut, Lite: w.lite}
+	return wire.Verdict{Refusal: w.refusal, Rungs: len(media.Ladder) - w.rungsCut, Lite: w.lite, Delayed: time.Since(came) > time.Second}
 }
 
 func (w *world) Seen(r demand.Request) bool {

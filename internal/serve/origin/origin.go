@@ -35,6 +35,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/time/rate"
 
+	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/dispatch/wire"
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/media"
@@ -55,6 +56,7 @@ type Ledger interface {
 	Newest(media.TitleID) (*media.Title, bool, error)
 	Record(media.Key) (ledger.Record, bool, error)
 	TicketKey() []byte
+	Has(member.Version) bool
 }
 
 // Consensus brings the local ledger up to date.

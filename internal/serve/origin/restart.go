@@ -1,6 +1,7 @@
 package origin
 
 import (
+	"errors"
 	"strings"
 	"time"
 
@@ -15,19 +16,59 @@ import (
 // restartWithin is how long after a restart they wait. It outlasts the return of a bare majority.
 const restartWithin = 15 * time.Second
 
+// refuseWarmAfter leaves a tenth of the promised second for the reply.
+const refuseWarmAfter = 900 * time.Millisecond
+
+var errRestarting = newRefusal("catching_up", "this node has just restarted, and is catching up with the cluster", "1")
+
 // outwaitRestart holds a request until the node has its first read lease, if it should.
 func (x *exchange) outwaitRestart() error {
 	until := x.cfg.Restarted.Add(restartWithin)
-	if x.arrived.After(until) || x.surelyStarts() {
+	if x.arrived.After(until) {
 		return nil
 	}
-	return x.cfg.AwaitReadLease(x.r.Context(), until)
+	_, rest, _ := strings.Cut(x.r.URL.Path, hls.Root) // after any signature
+	file, known := hls.ParsePath(hls.Root + rest)
+	switch {
+	case !known:
+		return nil
+	case !x.surelyStarts(file):
+		return x.cfg.AwaitReadLease(x.r.Context(), until)
+	case x.seemsWarm(file) && !x.skipsRefused():
+		return x.awaitLeaseForWarmStart(file)
+	}
+	return nil
+}
+
+// awaitLeaseForWarmStart refuses a warm start in its own time, which is shorter than other requests'.
+func (x *exchange) awaitLeaseForWarmStart(file hls.File) error {
+	err := x.cfg.AwaitReadLease(x.r.Context(), x.arrived.Add(refuseWarmAfter))
+	if errors.Is(err, ErrCatchingUp) || errors.Is(err, ErrNoMajority) {
+		x.file = file // for a redirect
+		return errRestarting
+	}
+	return err
+}
+
+// seemsWarm reports whether a start's segment is saved. The ledger may be stale, so this only sets a deadline.
+func (x *exchange) seemsWarm(file hls.File) bool {
+	title, found, _ := x.titleOf(file, false)
+	if !found {
+		return false
+	}
+	key := file.Key
+	if file.IsEntrance() {
+		key.Rendition = title.Plan.RungFor(0)
+	}
+	if title.Plan.Track(key.Rendition) == nil {
+		return false
+	}
+	_, saved, _ := x.cfg.Ledger.Record(title.Key(key.Rendition, key.Index))
+	return saved
 }
 
 // surelyStarts reports whether the request itself shows that it begins playback, without a look at the ledger.
-func (x *exchange) surelyStarts() bool {
-	_, rest, _ := strings.Cut(x.r.URL.Path, hls.Root) // after any signature
-	file, known := hls.ParsePath(hls.Root + rest)
+func (x *exchange) surelyStarts(file hls.File) bool {
 	isOpening := file.Kind == hls.Segment && file.Key.Index == 0
-	return !known || file.IsEntrance() || isOpening || readHint(x.r).DeclaresStart()
+	return file.IsEntrance() || isOpening || readHint(x.r).DeclaresStart()
 }

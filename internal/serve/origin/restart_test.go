@@ -8,8 +8,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/wick-cluster/wick/internal/known"
 )
 
 func newRestartedWorld(t *testing.T, leaseAfter time.Duration) *world {
@@ -35,6 +33,7 @@ func TestOnlyAStartIsRefusedWhileARestartedNodeGetsItsLease(t *testing.T) {
 		within     time.Duration
 	}{
 		"a viewer with a buffer":    {playingOn, "bl=20000", 4 * time.Second, http.StatusOK, 5 * time.Second},
+		"one who still fills it":    {playingOn, "su,bl=4000", 4 * time.Second, http.StatusOK, 5 * time.Second},
 		"one who says nothing":      {playingOn, "", 4 * time.Second, http.StatusOK, 5 * time.Second},
 		"one who has stalled":       {playingOn, "bs,su", 4 * time.Second, http.StatusOK, 5 * time.Second},
 		"one who changes rungs":     {"/titles/film/720p/index.m3u8", "", 4 * time.Second, http.StatusOK, 5 * time.Second},
@@ -52,10 +51,20 @@ func TestOnlyAStartIsRefusedWhileARestartedNodeGetsItsLease(t *testing.T) {
 }
 
 func TestAWarmStartAtARestartedNodeIsAnsweredInTime(t *testing.T) {
+	for agent, want := range map[string]int{"tv/1": http.StatusServiceUnavailable, "Lavf/61": http.StatusTemporaryRedirect} {
+		synctest.Test(t, func(t *testing.T) {
+			began, w := time.Now(), newRestartedWorld(t, 2*time.Second)
+			w.save(segment(0), 1)
+			reply := w.get("/titles/film/720p/0.m4s", "User-Agent", agent)
+			require.LessOrEqual(t, time.Since(began), promised[true])
+			require.Equal(t, want, reply.Code)
+			require.NotEmpty(t, reply.Header().Get("Retry-After"))
+		})
+	}
+}
+
+func TestAColdStartAtARestartedNodeHasItsWholeTime(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		began, w := time.Now(), newRestartedWorld(t, 2*time.Second)
-		w.save(segment(0), 1)
-		w.get("/titles/film/720p/0.m4s")
-		known.Excess(t, time.Since(began), promised[true], 2*time.Second)
+		require.Equal(t, http.StatusOK, newRestartedWorld(t, 2*time.Second).get("/titles/film/720p/0.m4s").Code)
 	})
 }

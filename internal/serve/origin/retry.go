@@ -40,13 +40,19 @@ func (x *exchange) retriesByRedirect() bool {
 	return false
 }
 
-// redirectToRetry redirects a request that was refused for load to itself, if it should be.
+// skipsRefused reports whether the player would go on without a segment that it was refused now.
+func (x *exchange) skipsRefused() bool { return fromFFmpeg(x.r) && !x.retriesByRedirect() }
+
+// redirectToRetry redirects a request that was refused for load or a restart to itself, if it should be.
 func (x *exchange) redirectToRetry(refused *refusal) (sent bool) {
 	forLoad := refused == errNoSlots || refused == errEncoding || refused == errTimeout
-	if !forLoad || !x.retriesByRedirect() {
+	passesSoon := forLoad || refused == errRestarting
+	if !passesSoon || !x.retriesByRedirect() {
 		return false
 	}
-	sleep.For(x.r.Context(), time.Until(x.arrived.Add(demand.RefuseAfter)))
+	if forLoad {
+		sleep.For(x.r.Context(), time.Until(x.arrived.Add(demand.RefuseAfter)))
+	}
 	query := x.r.URL.Query()
 	query.Set(turnParameter, strconv.Itoa(x.turn()+1))
 	x.redirectWith(http.StatusTemporaryRedirect, x.file.Name()+"?"+query.Encode())

@@ -48,7 +48,7 @@ func (x *exchange) serveSegment(key media.Key) error {
 	defer cancel()
 
 	d := delivery{exchange: x, key: key, hint: readHint(x.r)}
-	d.hint.Skips = fromFFmpeg(x.r) && !x.retriesByRedirect()
+	d.hint.Skips = x.skipsRefused()
 	d.hint.Probe = x.r.Method == http.MethodHead || x.ranksLast()
 	attempt := x.starts.begin(x.cfg.Limits.viewer(x.r), key, time.Now())
 	content, release, err := d.obtain(ctx)
@@ -107,7 +107,7 @@ func (d *delivery) obtain(ctx context.Context) (b body, release func(), err erro
 }
 
 func (d *delivery) request() demand.Request {
-	return demand.Request{Title: d.title, Key: d.key, Hint: d.hint, Arrived: d.arrived, Viewer: d.ticket.Viewer, Admitted: d.ticket.Issued}
+	return demand.Request{Title: d.title, Key: d.key, Hint: d.hint, Arrived: d.arrived, Viewer: d.ticket.Viewer, Admitted: d.ticket.Issued, Delayed: d.ticket.Delayed}
 }
 
 // awaitSaved finds the segment's record, and waits for one if there is none.

@@ -3,7 +3,9 @@ package origin
 import (
 	"cmp"
 	"strings"
+	"time"
 
+	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/dispatch/wire"
 	"github.com/wick-cluster/wick/internal/media"
 	"github.com/wick-cluster/wick/internal/serve/demand"
@@ -60,6 +62,9 @@ func (x *exchange) admit() (tiers int, err error) {
 	admitted.Inc()
 	if key != nil {
 		t := ticket.Ticket{Viewer: visitor.Viewer, Tiers: verdict.Rungs, Issued: x.arrived}
+		if verdict.Delayed && x.cfg.Ledger.Has(member.Version8) {
+			t.Delayed = time.Since(x.arrived)
+		}
 		x.ticket = signedTicket{t, key.Sign(t, x.title.ID)}
 		x.w.Header().Set(ticket.Header, x.ticket.text)
 		if fromBrowser(x.r) {

@@ -223,3 +223,14 @@ func TestAnOperatorCanRankRequestsWithoutATicketLast(t *testing.T) {
 	assert.Equal(t, http.StatusOK, w.get("/titles/film/720p/0.m4s").Code)
 	assert.Equal(t, []bool{false, false, true}, last)
 }
+
+func TestATicketStatesHowLongAFaultKeptItsViewerWaiting(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorldWithTickets(t)
+		w.onAdmit = func() { time.Sleep(1900 * time.Millisecond) }
+		got, valid := ticket.Key(w.ticketKey).Check(w.get(filmsMaster).Header().Get(ticket.Header), "film", time.Now())
+		require.True(t, valid)
+		require.Equal(t, 1900*time.Millisecond, got.Delayed)
+		require.Equal(t, media.Tiers, got.Tiers)
+	})
+}

@@ -25,8 +25,12 @@ const (
 
 // A ticket is repeated on every line of a playlist, so it is short. Its bytes are the version (1),
 // the tiers (1), the viewer (6), the time of issue in Unix milliseconds (6) and the start of an HMAC (7).
+// From cluster version 8 on, the high bits of the tiers' byte have the delay, in steps of delayStep.
 const (
 	version    = 1
+	tiersBits  = 3
+	delayStep  = 100 * time.Millisecond
+	maxDelay   = (1<<(8-tiersBits) - 1) * delayStep
 	viewerBits = 48
 	issuedBits = 48
 	fieldsSize = 14
@@ -40,6 +44,8 @@ type Ticket struct {
 	Viewer wire.ViewerID
 	Tiers  int // how many tiers of the ladder it was given
 	Issued time.Time
+	// Delayed is how long admission kept the viewer waiting for a fault, which counts towards its start.
+	Delayed time.Duration
 }
 
 // NewViewer draws an id.
@@ -51,7 +57,8 @@ type Key []byte
 // Sign gives the text of a ticket, which holds for every revision and track of a title.
 func (k Key) Sign(t Ticket, title media.TitleID) string {
 	fields := binary.BigEndian.AppendUint64(nil, uint64(t.Viewer))
-	fields[0], fields[1] = version, byte(t.Tiers)
+	steps := byte(min(t.Delayed, maxDelay).Round(delayStep) / delayStep)
+	fields[0], fields[1] = version, steps<<tiersBits|byte(t.Tiers)
 	issued := binary.BigEndian.AppendUint64(nil, uint64(t.Issued.UnixMilli()))
 	fields = append(fields, issued[2:]...)
 	return encoding.EncodeToString(append(fields, k.mac(fields, title)...))
@@ -71,9 +78,10 @@ func (k Key) Check(text string, title media.TitleID, now time.Time) (Ticket, boo
 		return Ticket{}, false
 	}
 	t := Ticket{
-		Viewer: wire.ViewerID(binary.BigEndian.Uint64(fields) % (1 << viewerBits)),
-		Tiers:  int(fields[1]),
-		Issued: time.UnixMilli(int64(binary.BigEndian.Uint64(fields[6:]) % (1 << issuedBits))),
+		Viewer:  wire.ViewerID(binary.BigEndian.Uint64(fields) % (1 << viewerBits)),
+		Tiers:   int(fields[1] % (1 << tiersBits)),
+		Delayed: time.Duration(fields[1]>>tiersBits) * delayStep,
+		Issued:  time.UnixMilli(int64(binary.BigEndian.Uint64(fields[6:]) % (1 << issuedBits))),
 	}
 	if now.Sub(t.Issued) > Lifetime {
 		return Ticket{}, false

@@ -114,6 +114,26 @@ func TestAHostThatKeepsStallingGetsItsWholeTimeForEveryCopy(t *testing.T) {
 	})
 }
 
+func TestTheNodesOfASlowHostShareOneWait(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := copiestest.InMemory(t, "a", "a", "b", "b", "b")
+		var told time.Time
+		c.Node(1).OnAwaitHost(func(media.Key) { told = time.Now() })
+		c.Degrade(3, 4, 5)
+		for index := range 30 {
+			stall := time.Duration(1+index%2) * 1800 * time.Millisecond // slow saves make hedges late
+			for id := member.ID(3); id <= 5; id++ {
+				time.AfterFunc(stall, c.Node(id).Disk.Stall())
+			}
+			began := time.Now()
+			save(t, c, index, media.Start, member.None)
+			require.Less(t, time.Since(began), 2100*time.Millisecond)
+			require.WithinRange(t, told, began, began.Add(300*time.Millisecond))
+			time.Sleep(stall)
+		}
+	})
+}
+
 func TestASaveThatReachesNobodyDoesNotPassForOneThatWaitsForAHost(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := copiestest.InMemory(t, "a", "a", "b")

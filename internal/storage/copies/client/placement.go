@@ -26,6 +26,8 @@ const (
 	unfitPatience = 100 * time.Millisecond
 	// spareAfter is how long a viewer's save waits for the last other host before it stores a spare copy on the first.
 	spareAfter = 200 * time.Millisecond
+	// reviewEvery is how often it then looks whether that host's time is up. Hedges come too seldom after slow saves.
+	reviewEvery = 50 * time.Millisecond
 
 	maxAttempts = 8 // at once
 	putTimeout  = 20 * time.Second
@@ -90,7 +92,7 @@ func (p *placement) run(ctx context.Context) ([]saved.Receipt, error) {
 				break
 			}
 		}
-		if spareIsDue && !p.priority.Background() {
+		if spareIsDue {
 			p.prepareToWait(ctx)
 		}
 		if len(p.pending) == 0 {
@@ -100,7 +102,10 @@ func (p *placement) run(ctx context.Context) ([]saved.Receipt, error) {
 		case result := <-p.results:
 			p.record(ctx, result)
 		case <-spare.C:
-			spareIsDue = true
+			spareIsDue = !p.priority.Background()
+			if spareIsDue {
+				spare.Reset(reviewEvery)
+			}
 		case <-hedge.C:
 			var wait time.Duration
 			if width < maxAttempts && p.underWay() >= width {
@@ -144,7 +149,8 @@ func (p *placement) awaitsOtherThan(host string) bool {
 		case p.fitness(a.node.ID) == unfit:
 			return waited < unfitPatience
 		default:
-			return p.priority.Background() || waited < giveUpOnHost
+			first := slices.IndexFunc(p.pending, func(other attempt) bool { return other.node.Host == a.node.Host })
+			return p.priority.Background() || time.Since(p.pending[first].began) < giveUpOnHost || waited < unfitPatience
 		}
 	})
 }
@@ -156,9 +162,17 @@ func (p *placement) prepareToWait(ctx context.Context) {
 	}
 	host, awaited := p.held[0].node.Host, p.pending[0].node.Host
 	awaitsSeveral := slices.ContainsFunc(p.pending, func(a attempt) bool { return a.node.Host != awaited })
+	if awaitsSeveral || awaited == host {
+		return
+	}
 	next, apart, found := p.pick(host)
+	// Its other slow nodes share the wait. Sound ones are left to the hedges, whose budget spares a cluster that is only busy.
+	for apart && next.Host == awaited && p.fitness(next.ID) != sound && len(p.pending) < maxAttempts-1 {
+		p.try(ctx, next)
+		next, apart, found = p.pick(host)
+	}
 	switch {
-	case apart, awaitsSeveral, awaited == host:
+	case apart:
 	case len(p.held) >= Wanted:
 		p.toldOfWait = true
 		p.awaitsHost(p.name.Key)

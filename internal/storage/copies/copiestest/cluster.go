@@ -133,10 +133,12 @@ func (c *Cluster) Assess() {
 	c.outlook = room.Assess(nodes)
 }
 
-// Degrade lets everyone know that a node keeps answering late, until the next Assess.
-func (c *Cluster) Degrade(id member.ID) {
+// Degrade lets everyone know that some nodes keep answering late, until the next Assess.
+func (c *Cluster) Degrade(ids ...member.ID) {
 	var degraded member.Set
-	degraded.Add(id)
+	for _, id := range ids {
+		degraded.Add(id)
+	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.outlook.Degraded = degraded
