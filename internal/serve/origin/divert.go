@@ -161,10 +161,12 @@ func (c *handoverState) noteSending() {
 	}
 }
 
-func (c *handoverState) hasSlowReply() bool {
+func (c *handoverState) hasSlowReply() bool { return c.isSendingSince(time.Now().Add(-slowReply)) }
+
+func (c *handoverState) isSendingSince(at time.Time) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.busy && !c.sending.IsZero() && time.Since(c.sending) >= slowReply
+	return c.busy && !c.sending.IsZero() && !c.sending.After(at)
 }
 
 // keep takes the bytes that a write did not send. It returns the write's error, unless that came from the diversion.
