@@ -136,7 +136,8 @@ func (m *titleMerge) run(incoming merge.Title, order *merge.Order) error {
 		return err
 	}
 	if m.current != nil {
-		m.noteDispute(m.joined, !sure, m.listing.Decided)
+		overruled := m.version >= member.Version8 && m.joined.LostItsLive()
+		m.noteDispute(m.joined, !sure || overruled, m.listing.Decided)
 	} else {
 		m.noteDispute(merge.Title{ID: m.own.ID}, !sure, m.listing.Decided) // its other values can't be set yet
 	}

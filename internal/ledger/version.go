@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
@@ -59,6 +60,15 @@ func (l *Ledger) MayRaise(self member.ID, members []member.Member) bool {
 		return 2*older < len(members) || older == 0
 	}
 	return older == 0
+}
+
+// WithoutDeadMinority leaves out the members that are down, if a majority reads this program's version.
+func (l *Ledger) WithoutDeadMinority(members []member.Member, isUp func(member.ID) bool) []member.Member {
+	upgraded := slices.DeleteFunc(slices.Clone(members), func(m member.Member) bool { return l.Reads(m.ID) < member.Newest })
+	if 2*len(upgraded) <= len(members) {
+		return members
+	}
+	return slices.DeleteFunc(slices.Clone(members), func(m member.Member) bool { return !isUp(m.ID) })
 }
 
 // NoteBoot is the command by which a node says that it has started, and which version it reads.

@@ -30,3 +30,17 @@ func TestAClaimKeepsItsChecksum(t *testing.T) {
 		require.Equal(t, []plainClaim{{Size: 1}, plainClaim(claim)}, logged.Claims)
 	}
 }
+
+func TestOnlyAnUpgradedMajorityMayRaiseTheVersionWithoutADeadMember(t *testing.T) {
+	l, members := OpenMemory(), []member.Member{{ID: 1}, {ID: 2}, {ID: 3}}
+	apply := func(c Command) { must(l.Apply(l.Applied()+1, term, encodeEntry(member.Version6, c.entry()))) }
+	mayRaise := func(lastUp member.ID) bool {
+		return l.MayRaise(1, l.WithoutDeadMinority(members, func(id member.ID) bool { return id <= lastUp }))
+	}
+	apply(Command{Boots: boots(3)})
+	apply(l.NoteBoot(1, 1001))
+	require.False(t, mayRaise(1))
+	apply(l.NoteBoot(2, 1002))
+	require.False(t, mayRaise(3))
+	require.True(t, mayRaise(2))
+}

@@ -15,13 +15,15 @@ const (
 	// tooOldPatience is how long a ledger from before the last release may stay at its version once a majority is up.
 	// After a full stop it rises at once.
 	tooOldPatience = 15 * time.Second
+	// mergePatience is how long members may take to start, before a node that needs the version to rise goes on without them.
+	mergePatience = 10 * time.Second
 )
 
 // keepVersionUp has the coordinator raise the cluster's version once every member reads a higher one.
 func (n *node) keepVersionUp(ctx context.Context) {
 	changed := n.watchLedger(func(c ledger.Change) bool { return c.Settings })
 	var logged member.Version
-	tooOldSince := time.Now()
+	tooOldSince, unmergedSince := time.Now(), time.Now()
 	for tick := time.Tick(versionCheck); ; {
 		select {
 		case <-changed:
@@ -31,7 +33,12 @@ func (n *node) keepVersionUp(ctx context.Context) {
 		}
 		version := n.ledger.Version()
 		if leader, _ := n.consensus.Leader(); leader == n.Self && version < member.Newest {
-			n.raiseVersion(ctx)
+			n.raiseVersion(ctx, n.consensus.Members)
+		}
+		if version == member.Newest || !n.noted.Load() || !n.decisions.Unmerged(n.ledger) {
+			unmergedSince = time.Now()
+		} else if time.Since(unmergedSince) > mergePatience {
+			n.raiseVersion(ctx, n.membersThatAMergeWaitsFor)
 		}
 		if version >= member.Previous || !n.noted.Load() {
 			tooOldSince = time.Now()
@@ -47,14 +54,24 @@ func (n *node) keepVersionUp(ctx context.Context) {
 	}
 }
 
-func (n *node) raiseVersion(ctx context.Context) {
+func (n *node) raiseVersion(ctx context.Context, awaited func() []member.Member) {
 	attempt, cancel := context.WithTimeout(ctx, bootTimeout)
 	defer cancel()
 	err := n.consensus.Barrier(attempt)
 	if err == nil {
-		err = n.commit.Raise(attempt, n.consensus.Members())
+		err = n.commit.Raise(attempt, awaited())
 	}
 	if err != nil && ctx.Err() == nil {
 		n.Log.Warn("could not raise the cluster's version yet", "error", err)
 	}
+}
+
+// membersThatAMergeWaitsFor needs a current ledger. One that went back to before an upgrade may not be able to
+// express the takedowns on this node's disk, and the node serves nothing until it has them.
+func (n *node) membersThatAMergeWaitsFor() []member.Member {
+	members := n.consensus.Members()
+	if !n.decisions.Unmerged(n.ledger) {
+		return members
+	}
+	return n.ledger.WithoutDeadMinority(members, n.demand.Up)
 }

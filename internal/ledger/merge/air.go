@@ -33,8 +33,31 @@ func (t Title) LiveDecisions() Value[Content] {
 // KnowsStaging reports whether the title says more of its revisions than that the newest is live.
 func (t Title) KnowsStaging() bool { return len(t.Live)+len(t.Unaired) > 0 }
 
+// WithHolds repeats the decisions about the live revision as version 6 had them, for a program that reads the
+// disk after a rollback.
+func (t Title) WithHolds() Title {
+	if len(t.Live) == 0 || t.Access.Has(Deleted) {
+		return t
+	}
+	t.Held = slices.Clone(t.Live)
+	for i, d := range t.Held {
+		if slices.Contains(t.Current, d) {
+			t.Held[i].Value = holdLifted
+		}
+	}
+	return t
+}
+
+// holdsOfVersion6 leaves out those that WithHolds added.
+func (t Title) holdsOfVersion6() Value[Content] {
+	return slices.DeleteFunc(slices.Clone(t.Held), func(hold Decision[Content]) bool {
+		return slices.ContainsFunc(t.Live, func(live Decision[Content]) bool { return live.Stamp == hold.Stamp })
+	})
+}
+
 // Upgraded converts the holds of version 6 into decisions about the live revision.
 func (t Title) Upgraded() Title {
+	t.Held = t.holdsOfVersion6()
 	if len(t.Held) > 0 && !t.Access.Has(Deleted) { // a deletion lifted the hold too, and aired nothing
 		t.Live = t.Held
 	}
@@ -159,6 +182,13 @@ func (t Title) last(matches func(Content) bool) Content {
 func (t Title) currentDisputed() bool {
 	living := slices.DeleteFunc(slices.Clone(t.Current), func(d Decision[Content]) bool { return !t.lists(d.Value) })
 	return living.Disputed()
+}
+
+// LostItsLive reports whether a standing decision has a revision on air that is deleted.
+func (t Title) LostItsLive() bool {
+	return slices.ContainsFunc(t.LiveDecisions(), func(d Decision[Content]) bool {
+		return d.Value != holdLifted && t.HasTombstone(d.Value) && !t.lists(d.Value)
+	})
 }
 
 // Missing reports whether a title is not back yet: nobody deleted it, but all of its revisions that are

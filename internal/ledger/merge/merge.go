@@ -232,7 +232,7 @@ func (t Title) Living(content Content) (Revision, bool) {
 
 // Restrictions is the part of the title that takes something away, or gives it back.
 func (t Title) Restrictions() Title {
-	return Title{ID: t.ID, Tombstones: t.Tombstones, RestrictedFiles: t.RestrictedFiles, Access: t.Access, From: t.From, Until: t.Until, Protection: t.Protection, Held: t.Held}
+	return Title{ID: t.ID, Tombstones: t.Tombstones, RestrictedFiles: t.RestrictedFiles, Access: t.Access, From: t.From, Until: t.Until, Protection: t.Protection, Held: t.holdsOfVersion6()}
 }
 
 // HasRestrictionsOf reports whether the title has each of another's decisions about who may play it, or a later one.

@@ -174,6 +174,7 @@ func framesOf(view *ledger.View, ids iter.Seq2[media.TitleID, error], has summar
 		state := merge.State{Trail: view.Trail.Without(has.Trail)}
 		for id, idErr := range ids {
 			title, err := view.Restrictions(id)
+			title = title.WithHolds()
 			if err := errors.Join(idErr, err); err != nil {
 				yield(frame{}, err)
 				return

@@ -201,7 +201,7 @@ func (c cluster) note(t *testing.T) merge.Source {
 		require.NoError(t, err)
 		title, err := view.Restrictions(id)
 		require.NoError(t, err)
-		titles = append(titles, title)
+		titles = append(titles, title.WithHolds())
 	}
 	require.NoError(t, view.Close())
 	return merge.Source{State: merge.State{Trail: view.Trail, Heads: []merge.Stamp{view.Head}}, Walk: func(yield func(merge.Title, error) bool) {

@@ -382,3 +382,21 @@ func TestADeletedTitleDoesNotReturnWithARevisionThatTheDeletionNeverSaw(t *testi
 	back.requireOnAir(t, third)
 	require.NotNil(t, back.revision(t, second.Content()), "no merge creates a deletion")
 }
+
+func TestAClusterThatBeganAsACopyOfTheFoldersDecidesNothing(t *testing.T) {
+	production := empty().must(t, replaceWith(first)).must(t, withdraw("a", true))
+	production.must(t, replaceWith(film("b", 1))).must(t, ledger.Command{Delete: []ledger.Deletion{{ID: "b", Whole: true}}})
+	copied := production.recovered(t, production.snapshot(t))
+	copied.origin.Cluster = "another"
+	copied.must(t, withdraw("a", false)).must(t, replaceWith(film("b~2", 2)))
+	production.merge(t, copied.backUp(t), keyOf(1))
+	require.True(t, production.current(t, "a").Withdrawn)
+	require.True(t, production.current(t, "b").Withdrawn)
+}
+
+func TestATitleIsNamedIfABackupsDiscardDeletesWhatWasPromoted(t *testing.T) {
+	lost := empty().must(t, replaceWith(first)).must(t, stage(second, first))
+	back := lost.rolledBack(t, lost.snapshot(t)).must(t, promote(second.ID))
+	back.merge(t, lost.must(t, discardFor(third, second.ID)).backUp(t), keyOf(1))
+	require.True(t, back.isDisputed(t, "a"))
+}

@@ -75,10 +75,14 @@ func (b *Backup) Into(c Cluster) (*Restore, error) {
 	}
 	c.Key.openSettings(r.Source.Credentials)
 	r.Source.Foreign, r.Source.Awaited = !own, recovering
-	if named && !own && !related {
-		// It may have begun as a copy of this cluster. Without the links of its merges, none of its decisions passes for later than ours.
+	if named && !r.Trusted {
+		// It may have begun as a copy of this cluster, by a restore or from its folders. Without the links of its
+		// merges, and those into this log, none of its decisions passes for later than ours.
 		r.Source.Stranger = true
-		r.Source.Trail = slices.DeleteFunc(r.Source.Trail, func(link merge.Link) bool { return link.From.Index != 0 })
+		r.Source.Trail = slices.DeleteFunc(r.Source.Trail, func(link merge.Link) bool {
+			shared, err := c.Ledger.Reached(link.After)
+			return link.From.Index != 0 || shared != 0 || err != nil
+		})
 	}
 	trusted := related || recovering
 	r.Source.Unstamped, r.Source.Vouched = !stamped, !stamped && trusted

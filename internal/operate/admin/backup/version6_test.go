@@ -172,3 +172,14 @@ func TestAMergeOfStagingWaitsForTheUpgrade(t *testing.T) {
 		require.ErrorIs(t, err, step.want)
 	}
 }
+
+func TestAPromotionOutlastsARollbackToVersion6(t *testing.T) {
+	c := ofVersion6().must(t, replaceWith(first)).must(t, stage(second, first))
+	back := c.recovered(t, c.snapshot(t))
+	disk := c.upgraded(t).must(t, promote(second.ID)).note(t)
+	for title := range disk.Walk {
+		title.Live, title.Unaired = nil, nil // which the old program passes over
+		disk.Titles = append(disk.Titles, title)
+	}
+	back.must(t, ledger.Command{Merge: &disk.State}).requireOnAir(t, second)
+}
