@@ -59,3 +59,14 @@ func TestARevisionThatSnapshotsLostIsDeletedAfterAnElectionToo(t *testing.T) {
 	require.NoError(t, err)
 	known.Bug(t, "they stay", func(t require.TestingT) { require.True(t, deletions["a"].ThisHistoryToo, "they stay") })
 }
+
+func TestADisksPromotionIsMergedInMidUpgrade(t *testing.T) {
+	lost := ofVersion6().must(t, replaceWith(first)).must(t, stage(second, first))
+	next := lost.recovered(t, lost.snapshot(t))
+	plan, err := Compare(next.Ledger, lost.must(t, promote(second.ID)).note(t))
+	require.NoError(t, err)
+	var cmd ledger.Command
+	plan.Stage(&cmd, nil)
+	_, err = next.Encode(cmd)
+	known.Bug(t, "being upgraded", func(t require.TestingT) { require.NoError(t, err) })
+}
