@@ -140,8 +140,8 @@ groups:
   - name: wick-playback-is-never-dropped
     rules:
       - alert: WickPlaybackIsRefused
-        # Every reason but a client's own mistake, and those of a full cluster and a slow encode, which have other alerts.
-        expr: sum by (job, reason) (increase(wick_origin_refusals_total{reason!~"not_found|forbidden|bad_method|bad_request|door|encoding"}[5m])) > 0
+        # Every reason but a client's own mistake, a still that gave way, and those of a full cluster and a slow encode, which have other alerts.
+        expr: sum by (job, reason) (increase(wick_origin_refusals_total{reason!~"not_found|forbidden|bad_method|bad_request|stills_busy|door|encoding"}[5m])) > 0
         labels: {severity: page, promise: P5}
         annotations:
           summary: "Viewers' requests are refused or fail: {{ $labels.reason }}. wick status names the titles and nodes."

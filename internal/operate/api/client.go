@@ -237,8 +237,12 @@ func (c *Client) once(ctx context.Context, call call, read func(io.Reader) error
 		return read(resp.Body)
 	}
 	refusal := &Error{}
-	if json.NewDecoder(io.LimitReader(resp.Body, maxErrorBody)).Decode(refusal) != nil || refusal.Message == "" {
+	said, _ := io.ReadAll(io.LimitReader(resp.Body, maxErrorBody)) // the status will do without it
+	if json.Unmarshal(said, refusal) != nil || refusal.Message == "" {
 		refusal.Message = fmt.Sprintf("%s answered %s", c.server, resp.Status)
+		if strings.HasPrefix(resp.Header.Get("Content-Type"), "text/plain") {
+			refusal.Message += fmt.Sprintf(": %.200q", bytes.TrimSpace(said))
+		}
 	}
 	refusal.Status = resp.StatusCode
 	return refusal

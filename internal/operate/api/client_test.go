@@ -26,3 +26,12 @@ func TestACallOutlivesTheClosingOfAnIdleConnection(t *testing.T) {
 		require.Equal(t, word, echo)
 	}
 }
+
+func TestARefusalInPlainTextKeepsItsReason(t *testing.T) {
+	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		http.Error(w, "use https", http.StatusForbidden)
+	}))
+	defer node.Close()
+	_, err := New(node.URL, "").Cluster(t.Context())
+	require.ErrorContains(t, err, `403 Forbidden: "use https"`)
+}

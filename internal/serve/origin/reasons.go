@@ -21,7 +21,7 @@ var Reasons = []Reason{
 	{"forbidden", http.StatusForbidden, "", "The [signature](http.md#sign-urls) is missing, wrong or expired."},
 	{"not_found", http.StatusNotFound, "", "The file does not exist, or its title is withdrawn or outside its dates."},
 	{"bad_method", http.StatusMethodNotAllowed, "", "The method is not `GET`, `HEAD` or `OPTIONS`."},
-	{"stills_busy", http.StatusTooManyRequests, playbackAlert, "A poster or thumbnail waited 10 s for an encoder."},
+	{"stills_busy", http.StatusTooManyRequests, "", "A poster or thumbnail waited 10 s for an encoder."},
 	{"encode_failed", http.StatusInternalServerError, playbackAlert, "The segment can't be made from [its source](sources.md#when-a-source-moves-or-fails)."},
 	{"no_keys", http.StatusInternalServerError, playbackAlert, "The title is [protected](drm.md), and its keys came from another cluster's backup."},
 	{"door", http.StatusServiceUnavailable, "WickViewersAreTurnedAway", "A new viewer was refused because [every encoder is busy](overload.md)."},
