@@ -193,6 +193,9 @@ func Run(ctx context.Context, cfg Config) (err error) {
 		}
 		if errors.Is(err, raft.ErrRemoved) {
 			n.Log.Info("removed from the cluster; the node's folder can be deleted", "folder", n.Dir)
+			if n.decisions.Unmerged(n.ledger) {
+				n.Log.Warn(`if a recovery left this node out, its segments/ may have the only record of takedowns: first move that into the folder of a node that "wick join" adds`)
+			}
 			if roster.Leaving(n.ledger, n.Self) { // without its own notice in its ledger it was left out, and may lack takedowns
 				n.leave(server, err)
 			}

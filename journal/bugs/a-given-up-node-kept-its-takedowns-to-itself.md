@@ -13,3 +13,5 @@
 **Cost.** One call between nodes. The operator can't discard such a node's decisions once it has returned.
 
 **Still open.** A folder that is emptied before it has met the cluster takes the last record with it, and nothing is left to read: `TestATakedownOutlivesAGivenUpNodeThatIsEmptiedBeforeItReturns`.
+
+A node that `--members` left out has lost its certificate. Its file has tokens and releases too, so to merge it unasked would give a stolen machine the cluster. The operator hands it in through a new member, and the node's log says so: `TestANodeThatIsNoMemberAnyMoreHandsOverItsTakedowns`.

@@ -5,7 +5,10 @@ package lifecycle
 import (
 	"net/http"
 	"path/filepath"
+	"strconv"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -45,34 +48,54 @@ func TestATakedownOutwaitsALongLeaseThatWasLostWithEveryLedger(t *testing.T) {
 	require.Equal(t, http.StatusServiceUnavailable, takeDownWithout(t, "50s", "raft", "ledger"))
 }
 
-// playsAfterGivingUp recovers a cluster without the only node that knows of a withdrawal, and restores an older
-// backup. It returns that node, which is down, and a function that says whether the title plays.
-func playsAfterGivingUp(t *testing.T) (givenUp *rig.Node, plays func() bool) {
-	c := rig.Up(t, rig.Options{})
+// playsAfterGivingUp recovers a cluster without n3, which alone knows of a withdrawal, and restores an older
+// backup. That node stays down, and plays says whether the title plays.
+func playsAfterGivingUp(t *testing.T, how ...string) (c *rig.Cluster, plays func() bool) {
+	c = rig.Up(t, rig.Options{})
 	id, backup := string(c.NewTitle().Title), filepath.Join(t.TempDir(), "backup")
 	c.Wick("ledger", "backup", backup)
 	c.Wick("catalog", "withdraw", id)
-	givenUp = c.Nodes[2]
-	givenUp.Kill()
+	c.Nodes[2].Kill()
 	wipe(t, c.Nodes[:2], "")
-	wick(t, "recover", "--accept-loss", "--without", givenUp.ID, "--cluster", clusterFile(c))
+	wick(t, append([]string{"recover", "--accept-loss", "--cluster", clusterFile(c)}, how...)...)
 	wick(t, "ledger", "restore", backup, "--cluster", clusterFile(c))
 	plays = func() bool { return c.Nodes[0].Get("/titles/"+id+"/master.m3u8").Status != http.StatusNotFound }
 	require.True(t, plays())
-	return givenUp, plays
+	return c, plays
 }
 
 func TestAGivenUpNodeThatReturnsHandsOverItsTakedowns(t *testing.T) {
 	rig.Parallel(t)
-	givenUp, plays := playsAfterGivingUp(t)
+	c, plays := playsAfterGivingUp(t, "--without", "n3")
+	givenUp := c.Nodes[2]
 	givenUp.Start()
 	rig.Await(t, "the title is withdrawn again", func() bool { return !plays() })
 }
 
 func TestATakedownOutlivesAGivenUpNodeThatIsEmptiedBeforeItReturns(t *testing.T) {
 	rig.Parallel(t)
-	givenUp, plays := playsAfterGivingUp(t)
+	c, plays := playsAfterGivingUp(t, "--without", "n3")
+	givenUp := c.Nodes[2]
 	wipe(t, []*rig.Node{givenUp}, "")
 	rig.Await(t, "it has caught up", givenUp.Ready)
 	known.Bug(t, "Should be false", func(t require.TestingT) { require.False(t, plays()) })
+}
+
+func TestANodeThatIsNoMemberAnyMoreHandsOverItsTakedowns(t *testing.T) {
+	rig.Parallel(t)
+	c, plays := playsAfterGivingUp(t, "--members", "n1,n2")
+	leftOut := c.Nodes[2]
+	leftOut.Start()
+	rig.Await(t, "it hears of the recovery", func() bool { return strings.Contains(readyz(t, leftOut.URL), "another history") })
+	known.Bug(t, "never satisfied", func(t require.TestingT) {
+		require.Eventually(t, func() bool { return !plays() }, longEnough, time.Second)
+	})
+
+	// What the manual says to do.
+	leftOut.Kill()
+	wick(t, "join", "--remote", "--host", "127.0.0.9", "--port", strconv.Itoa(rig.Ports(t)), "--cluster", clusterFile(c))
+	folder := t.TempDir()
+	rig.Run(t, "cp", "-a", filepath.Join(leftOut.Data, "segments"), folder)
+	startNode(t, clusterFile(c), "n4", folder)
+	rig.Await(t, "the title is withdrawn again", func() bool { return !plays() })
 }

@@ -142,8 +142,10 @@ func (n *Node) accepts(from member.ID, m *message) bool {
 	}
 	// Nodes that a recovery gave up may be a majority of their own history, and have a leader. They hear no append of the other.
 	recoveredFromOwn := theirs.Parent == own && theirs.Fork > 0
+	followsFounding := theirs.ID.Recovered() && !own.Recovered() // even if it kept no ledger, or is not the first recovery
+	isLater := recoveredFromOwn || followsFounding
 	toldRemoved := m.Kind == kindKnown && m.Reject
-	if !ok && recoveredFromOwn && toldRemoved {
+	if !ok && isLater && toldRemoved {
 		n.log.Error("the cluster was recovered without this node; it keeps its data, and serves no more", "told_by", from)
 		n.markDiverged()
 	}

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
+	"github.com/wick-cluster/wick/internal/known"
 )
 
 // acceptLoss restarts a node as the one to go on from. The machines of the new history are checked
@@ -215,5 +216,47 @@ func TestAMajorityThatWasGivenUpStopsOnceItHearsOfTheRecovery(t *testing.T) {
 			s.crash(givenUp...)
 			s.start(givenUp...)
 		}
+	})
+}
+
+// giveUpMajorityFromNothing recovers n4 and n5 on empty folders, and has n4 answer the other three.
+func (s *sim) giveUpMajorityFromNothing() {
+	s.commit(5)
+	s.converge()
+	givenUp := s.all()[:3]
+	s.crash(4, 5)
+	s.cut(func(_, to member.ID) bool { return to == 4 }) // it takes no message from nodes that it has revoked
+	s.wipe(4)
+	d := s.disks[4]
+	require.NoError(s.t, d.fs.MkdirAll(simDir, 0o700))
+	require.NoError(s.t, acceptLoss(d.fs, simDir, 4, s.members[3:], 0, member.NewHistory(true)))
+	s.start(4)
+	time.Sleep(time.Second)
+	for _, id := range givenUp {
+		s.node(4).TellMembers(id)
+	}
+	time.Sleep(time.Second)
+}
+
+func TestAMajorityThatWasGivenUpStopsThoughTheRecoveryKeptNoLedger(t *testing.T) {
+	simulateRunning(t, 1, 5, func(s *sim) {
+		s.giveUpMajorityFromNothing()
+		for _, id := range s.all()[:3] {
+			require.True(t, s.node(id).Superseded(), id)
+		}
+	})
+}
+
+func TestAMajorityThatWasGivenUpStopsThoughItWasOnceRecoveredItself(t *testing.T) {
+	simulateRunning(t, 1, 5, func(s *sim) {
+		s.converge()
+		s.crash(s.all()...)
+		earlier := lineage{ID: member.NewHistory(true)}
+		for _, id := range s.all() {
+			require.NoError(t, writeLineage(s.disks[id].fs, simDir, earlier))
+		}
+		s.start(s.all()...)
+		s.giveUpMajorityFromNothing()
+		known.Bug(t, "Should be true", func(t require.TestingT) { require.True(t, s.node(1).Superseded()) })
 	})
 }
