@@ -46,7 +46,7 @@ func remoteCommand(cmd *cobra.Command, run func(cmd *cobra.Command, args []strin
 		client, err := r.connect(cmd.Context())
 		if err == nil {
 			var unconfirmed error
-			client.OnUnconfirmed = func(nodes []string) { unconfirmed = notConfirmedBy(nodes) }
+			client.OnUnconfirmed = func(nodes []string) { unconfirmed = api.NotConfirmedBy(nodes) }
 			err = run(cmd, args, client)
 			err = cmp.Or(err, unconfirmed)
 		}
@@ -59,12 +59,6 @@ func remoteCommand(cmd *cobra.Command, run func(cmd *cobra.Command, args []strin
 		return err
 	}
 	return cmd
-}
-
-// notConfirmedBy fails a takedown that nodes of release 0.4 may lack. They hold no read lease, so no wait would
-// make it final, and a script must not go on to purge its CDN.
-func notConfirmedBy(nodes []string) error {
-	return fmt.Errorf("the change was made, but does not hold at %s yet: a node of release 0.4 serves on while it is cut off, so stop it, or repeat the command once it is back", strings.Join(nodes, ", "))
 }
 
 // connect gives a client that goes on at another node if its own fails.

@@ -25,7 +25,10 @@ const mergePoll = 5 * time.Millisecond
 
 func (n *node) holdReadLease() {
 	credentials := append([]string{admin.AuthoritiesSetting}, ledger.CredentialPrefixes()...)
-	n.readLease = readlease.New(readlease.Config{Self: n.Self, Consensus: n.consensus, Ledger: n.ledger, Commit: n.commit.Commit, Credentials: credentials}, n.net)
+	n.readLease = readlease.New(readlease.Config{
+		Self: n.Self, Consensus: n.consensus, Ledger: n.ledger, Commit: n.commit.Commit, Credentials: credentials,
+		BehindProxy: len(n.Limits.TrustedProxies) > 0,
+	}, n.net)
 	n.spawn(n.readLease.Run)
 }
 

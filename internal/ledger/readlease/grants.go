@@ -96,8 +96,12 @@ func (g *grants) add(to holder) {
 func (g *grants) remove(from holder) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if g.byNode[from.Node].process == from.Process {
-		delete(g.byNode, from.Node)
+	if g.byNode[from.Node].process != from.Process {
+		return
+	}
+	delete(g.byNode, from.Node)
+	if from.Lent > 0 {
+		g.byNode[from.Node] = newGrant(from.Process, from.Lent)
 	}
 }
 

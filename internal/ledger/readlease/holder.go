@@ -170,7 +170,9 @@ func (k *Keeper) release() {
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), releaseTimeout)
 	defer cancel()
-	_ = k.reach(held.leader).takeBack(ctx, k.asHolder()) // otherwise the lease runs out
+	leaver := k.asHolder()
+	leaver.Lent = k.loan.left()
+	_ = k.reach(held.leader).takeBack(ctx, leaver) // otherwise the lease runs out
 }
 
 func (k *Keeper) asHolder() holder {

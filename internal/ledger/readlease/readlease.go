@@ -53,6 +53,8 @@ type Config struct {
 	Commit    func(context.Context, ledger.Command) (*ledger.Result, error)
 	// Credentials has the prefixes of the settings that say who may do what.
 	Credentials []string
+	// BehindProxy says that a cache may stand in front of the node.
+	BehindProxy bool
 }
 
 // Keeper is one node's part: it holds a lease, grants the others theirs while it leads, and waits out takedowns.
@@ -77,6 +79,9 @@ type Keeper struct {
 
 func newKeeper(cfg Config, dial func(member.ID) remote) *Keeper {
 	k := &Keeper{Config: cfg, dial: dial, process: rand.Uint64()}
+	if cfg.BehindProxy {
+		k.loan.end = time.Now().Add(LongestLoan)
+	}
 	k.followDecisions()
 	return k
 }

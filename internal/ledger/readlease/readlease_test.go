@@ -15,7 +15,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
-	"github.com/wick-cluster/wick/internal/known"
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/ledger/legacy"
 	"github.com/wick-cluster/wick/internal/media"
@@ -462,6 +461,18 @@ func TestATakedownWaitsForTheLoanOfANodeThatHasStopped(t *testing.T) {
 		require.True(t, c.nodes[4].Lend(loan))
 		c.nodes[4].stop()
 		took := c.takeDown(withdrawal)
-		known.Bug(t, `"0s" is not greater`, func(t require.TestingT) { require.GreaterOrEqual(t, took, loan) })
+		require.InDelta(t, loan+loan/10, took, float64(loan/10))
+	})
+}
+
+func TestATakedownWaitsForTheLoanOfAProcessThatWasKilled(t *testing.T) {
+	simulate(t, member.Newest, func(t *testing.T, c *cluster) {
+		config := c.nodes[4].Config
+		config.BehindProxy = true
+		successor := newKeeper(config, c.nodes[4].link)
+		began := time.Now()
+		_, err := successor.AwaitTakedown(t.Context())
+		require.NoError(t, err)
+		require.GreaterOrEqual(t, time.Since(began), LongestLoan)
 	})
 }

@@ -29,6 +29,8 @@ type holder struct {
 	Node    member.ID      `cbor:"1,keyasint"`
 	Process uint64         `cbor:"2,keyasint"`
 	History member.History `cbor:"3,keyasint"`
+	// Lent is what is left of its loan, as it gives its lease back.
+	Lent time.Duration `cbor:"20,keyasint,omitempty"`
 	// Length is the most that the lease which it asks for will last.
 	Length time.Duration `cbor:"30,keyasint,omitempty"`
 }

@@ -60,15 +60,17 @@ func (t *takedowns) onceTheRestHolds(ctx context.Context, refused error) error {
 // onceItHolds gives the answer to a takedown, once that holds everywhere.
 func (t *takedowns) onceItHolds(ctx context.Context, reply any) (any, error) {
 	unconfirmed, err := t.awaitTakedown(ctx)
+	_, hasNewToken := reply.(api.Token) // without which the caller may be unable to repeat anything
+	if hasNewToken && len(unconfirmed.Nodes) > 0 {
+		return joined{reply, unconfirmed}, nil
+	}
 	if err != nil {
 		return nil, err
 	}
-	if len(unconfirmed.Nodes) == 0 {
-		return reply, nil
-	}
-	return joined{reply, unconfirmed}, nil
+	return reply, nil
 }
 
+// awaitTakedown fails unless the change holds everywhere. If only nodes of release 0.4 may lack it, it lists them too.
 func (t *takedowns) awaitTakedown(ctx context.Context) (unconfirmed api.Unconfirmed, err error) {
 	var disks errgroup.Group
 	disks.Go(func() error { return t.merger.writeDisks(ctx) })
@@ -85,6 +87,9 @@ func (t *takedowns) awaitTakedown(ctx context.Context) (unconfirmed api.Unconfir
 	}
 	for _, id := range nodes {
 		unconfirmed.Nodes = append(unconfirmed.Nodes, id.String())
+	}
+	if len(nodes) > 0 {
+		return unconfirmed, refusal(http.StatusServiceUnavailable, "%v", api.NotConfirmedBy(unconfirmed.Nodes))
 	}
 	return unconfirmed, nil
 }

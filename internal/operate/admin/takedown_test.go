@@ -43,14 +43,19 @@ func TestATakedownNamesTheMembersOfTheLastReleaseThatLackIt(t *testing.T) {
 	f.change(func() { f.lacking = []member.ID{3} })
 	_, err := f.client.CreateToken(t.Context(), "cms", api.RoleTitles)
 	require.NoError(t, err)
-	_, err = f.client.PatchTitle(t.Context(), "film", api.TitleChange{Withdrawn: new(true)})
-	require.NoError(t, err)
-	require.NoError(t, f.client.Withdraw(t.Context(), []string{"film"}))
-	require.NoError(t, f.client.Delete(t.Context(), []string{"film"}))
-	require.NoError(t, f.client.RevokeToken(t.Context(), "cms"))
-	require.NoError(t, f.client.Call(t.Context(), http.MethodPost, "/api/v1/keys/rotate", nil, nil))
+	_, patchErr := f.client.PatchTitle(t.Context(), "film", api.TitleChange{Withdrawn: new(true)})
+	for _, err := range []error{
+		patchErr,
+		f.client.Withdraw(t.Context(), []string{"film"}),
+		f.client.Delete(t.Context(), []string{"film"}),
+		f.client.RevokeToken(t.Context(), "cms"),
+		f.client.RevokeToken(t.Context(), "cms"),
+		f.client.Call(t.Context(), http.MethodPost, "/api/v1/keys/rotate", nil, nil),
+	} {
+		requireRefusal(t, err, http.StatusServiceUnavailable, "does not hold at n3")
+	}
 	require.NotEmpty(t, rotate(t, f.client, 0))
-	require.Equal(t, [][]string{{"n3"}, {"n3"}, {"n3"}, {"n3"}, {"n3"}, {"n3"}}, named)
+	require.Equal(t, [][]string{{"n3"}}, named)
 }
 
 func TestAnImportWaitsForEveryNodeOnlyIfItMayTakeATitleDown(t *testing.T) {

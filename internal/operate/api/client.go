@@ -135,8 +135,14 @@ func (c *Client) Call(ctx context.Context, method, path string, request, reply a
 // Unconfirmed is part of the answer to a takedown or a revocation.
 type Unconfirmed struct {
 	// Nodes lists, during an upgrade, the nodes of the last release that have not said that they have the change.
-	// One that is cut off goes on without it.
+	// One that is cut off goes on without it. Only a rotation of the admin token has this: other changes then get 503.
 	Nodes []string `json:"unconfirmed,omitempty"`
+}
+
+// NotConfirmedBy fails a takedown that nodes of release 0.4 may lack. They hold no read lease, so no wait would
+// make it final, and a script must not go on to purge its CDN.
+func NotConfirmedBy(nodes []string) error {
+	return fmt.Errorf("the change was made, but does not hold at %s yet: a node of release 0.4 serves on while it is cut off, so stop it, or repeat the command once it is back", strings.Join(nodes, ", "))
 }
 
 // into reads an answer as JSON, or discards it if reply is nil.
