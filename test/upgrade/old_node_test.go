@@ -10,6 +10,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
+	"github.com/wick-cluster/wick/internal/known"
+	"github.com/wick-cluster/wick/internal/ledger/readlease"
 	"github.com/wick-cluster/wick/test/rig"
 )
 
@@ -35,4 +37,16 @@ func TestANodeThatIsNotUpgradedYetServesNothingThatWasTakenDown(t *testing.T) {
 		require.NotEqual(t, http.StatusOK, old.Get(playlist).Status)
 	}
 	require.Equal(t, http.StatusServiceUnavailable, old.Get(playlist).Status)
+}
+
+func TestANodeOfTheLastReleaseThatIsCutOffStopsServing(t *testing.T) {
+	rig.Parallel(t)
+	const playlist = "/titles/t00001/360p/index.m3u8"
+	c := rig.Up(t, rig.Options{Binary: rig.Release(t, member.Previous)})
+	old := c.Nodes[2]
+	require.Equal(t, http.StatusOK, old.Get(playlist).Status)
+	rig.Kill(c.Nodes[:2]...) // which it can't tell from a cut, behind which they withdraw the title
+	time.Sleep(readlease.DefaultLength + time.Second)
+	status := old.Get(playlist).Status
+	known.Bug(t, "Should not be: 200", func(t require.TestingT) { require.NotEqual(t, http.StatusOK, status) })
 }
