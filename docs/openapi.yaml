@@ -968,7 +968,7 @@ components:
         saved_segments: {type: integer}
         saved_bytes: {type: integer, format: int64, description: Of one copy.}
         health: {$ref: '#/components/schemas/Health'}
-        unconfirmed: {type: array, items: {type: string}, description: 'Lists, during an upgrade, the nodes of the last release that have not said that they have the change. One that is cut off goes on without it.'}
+        unconfirmed: {type: array, items: {type: string}, description: 'Lists, during an upgrade, the nodes of the last release that have not said that they have the change. One that is cut off goes on without it. Only a rotation of the admin token has this: other changes then get 503.'}
     Cluster:
       type: object
       description: 'The full picture: the status, and every node.'
@@ -1729,7 +1729,7 @@ components:
       type: object
       description: Part of the answer to a takedown or a revocation.
       properties:
-        unconfirmed: {type: array, items: {type: string}, description: 'Lists, during an upgrade, the nodes of the last release that have not said that they have the change. One that is cut off goes on without it.'}
+        unconfirmed: {type: array, items: {type: string}, description: 'Lists, during an upgrade, the nodes of the last release that have not said that they have the change. One that is cut off goes on without it. Only a rotation of the admin token has this: other changes then get 503.'}
     Webhook:
       type: object
       description: An address that is told of changes to titles.
