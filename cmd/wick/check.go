@@ -26,8 +26,8 @@ hosts unless only one was live, and must still be served with those bytes. Give 
 shards of one run.
 
 Nothing that the cluster says of itself excuses a late start or a refusal. If you injected faults,
-state them with --down, --cut-off and --no-majority, as times since the run began. State changes of the
-catalogue with --withdrawn and --replaced: each must hold on every connected node within 2 s.
+state them with --down, --cut-off, --slow and --no-majority, as times since the run began. State changes of
+the catalogue with --withdrawn and --replaced: each must hold on every connected node within 2 s.
 
 A start gets a cold start's 3 s only if a lookup found its segment unsaved. Where the record can't tell
 whether a start was late, or which of two shards' events came first, the verdict is UNDECIDED.
@@ -65,7 +65,8 @@ The exit status is 1 if a promise was broken.`,
 		record.Down:       "`NODE=FROM-TO`, such as n3=40s-55s: a time in which a node was dead or paused",
 		record.CutOff:     "`NODE=FROM-TO`: a time in which a node was parted from the majority",
 		record.NoMajority: "`FROM-TO`, such as 40s-55s: a time in which no majority could work together",
-		record.NoRoom:     "`FROM-TO`: a time to which --no-refusals does not apply",
+		record.NoRoom:     "`FROM-TO`: a time in which slots or disks were full, so that --no-refusals does not apply",
+		record.Slow:       "`FROM-TO`: a time in which disks, links, encoders or sources were slow or failing, so that viewers may stall or get unsaved segments",
 		record.Withdrawn:  "`TITLE=FROM-TO`, or TITLE=FROM- for good: a time in which a title, or a revision such as film~1, was withdrawn or deleted",
 		record.Replaced:   "`REVISION=FROM-`, such as film~2=40s-: when a new revision was imported",
 	} {
@@ -87,7 +88,7 @@ The exit status is 1 if a promise was broken.`,
 func parseStated(kind record.StatedKind, list string) (all []record.Stated, err error) {
 	for text := range strings.SplitSeq(list, ",") {
 		s, times, example := record.Stated{Kind: kind}, text, "40s-55s"
-		if kind != record.NoMajority && kind != record.NoRoom {
+		if kind != record.NoMajority && kind != record.NoRoom && kind != record.Slow {
 			s.Subject, times, _ = strings.Cut(text, "=")
 			example = "ID=" + example
 		}

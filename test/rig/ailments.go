@@ -108,8 +108,10 @@ func (c *Cluster) stateAilment(as record.StatedKind, victims ...*Node) (end func
 		}
 	}
 	state(true)
+	endSlowness := c.up.Faults.Begin(record.Slow, victims[0].ID)
 	found := time.AfterFunc(TimeToFindAiling, func() { state(false) })
 	return func() {
+		endSlowness()
 		if found.Stop() {
 			state(false)
 		}

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"github.com/wick-cluster/wick/internal/measure/record"
 	"github.com/wick-cluster/wick/internal/media"
 	"github.com/wick-cluster/wick/internal/need"
 )
@@ -91,10 +92,16 @@ func (d *Disk) replaceImage() {
 }
 
 // Freeze makes every write wait until Thaw.
-func (d *Disk) Freeze() { Run(d.node.cluster.t, "fsfreeze", "-f", d.dir) }
+func (d *Disk) Freeze() {
+	d.node.cluster.up.Faults.Set(record.Slow, d.dir, true)
+	Run(d.node.cluster.t, "fsfreeze", "-f", d.dir)
+}
 
 // Thaw undoes Freeze.
-func (d *Disk) Thaw() { Run(d.node.cluster.t, "fsfreeze", "-u", d.dir) }
+func (d *Disk) Thaw() {
+	Run(d.node.cluster.t, "fsfreeze", "-u", d.dir)
+	d.node.cluster.up.Faults.Set(record.Slow, d.dir, false)
+}
 
 // Free is the disk's free space in bytes.
 func (d *Disk) Free() int64 {
@@ -120,7 +127,11 @@ func (d *Disk) Fill(spare int64) (free func()) {
 	if err := unix.Fallocate(int(ballast.Fd()), 0, 0, size); err != nil {
 		require.ErrorIs(t, err, unix.ENOSPC)
 	}
-	return func() { require.NoError(t, os.Remove(ballast.Name())) }
+	end := d.node.cluster.up.Faults.Begin(record.Slow, ballast.Name())
+	return func() {
+		require.NoError(t, os.Remove(ballast.Name()))
+		end()
+	}
 }
 
 // CutPower stops the disks' nodes at one moment and drops all that they have not synced.

@@ -98,6 +98,7 @@ func (c *Cluster) Heal() { c.rewire(func() { clear(c.network.cuts) }) }
 func (c *Cluster) rewire(edit func()) {
 	c.network.change(func() {
 		edit()
+		c.up.Faults.Set(record.Slow, "links", len(c.network.cuts) > 0)
 		for _, n := range c.network.nodes {
 			c.up.Faults.Set(record.CutOff, n.ID, 2*len(c.network.reach(n)) <= len(c.network.nodes))
 		}

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"maps"
 	"math"
 	"path"
@@ -53,14 +54,20 @@ func (c *checker) savedSegments() {
 	}
 }
 
-// unsavedSegments checks that a viewer got unsaved bytes only after a wait, and that they are those that were saved later.
+// unsavedSegments checks that only a viewer who was watching got unsaved bytes, after a wait and near a fault,
+// and that they are those of every other reply.
 func (c *checker) unsavedSegments() {
+	first := map[string]*Event{}
 	for _, e := range c.events {
 		if e.Kind != Segment || !e.ok() || !e.unsaved() {
 			continue
 		}
 		c.measure("unsaved segment", e.Took)
 		c.expect(StaysSaved, e.Took >= unsavedAfter, "%s did not wait for the save", e)
+		c.expect(StaysSaved, e.Began == 0, "%s is unsaved, and a start", e)
+		c.expect(StaysSaved, !c.allSound(e.Sent-slowestMajority, e.ended()), "%s is unsaved, with every node sound", e)
+		first[e.Key] = cmp.Or(first[e.Key], e)
+		c.expect(SameBytes, e.Hash == first[e.Key].Hash, "%s and %s have different unsaved bytes", e, first[e.Key])
 		h := c.segments[e.Key]
 		if h != nil {
 			c.expect(SameBytes, e.Hash == h.hash, "%s has %.12s unsaved, but %s has %.12s", e, e.Hash, h.proof, h.hash)

@@ -9,13 +9,16 @@ import (
 )
 
 const (
-	coldLimit     = 3 * time.Second
-	warmLimit     = time.Second
-	unsavedAfter  = 2 * time.Second
-	takeoverLimit = 60 * time.Second
-	unreadyLimit  = 1300*time.Millisecond + grain
-	leaseLasts    = 25 * time.Second // a node may answer for at least so long after it has lost its majority
-	learningTime  = 2 * time.Second  // a sound node knows of a saved segment after this long
+	coldLimit       = 3 * time.Second
+	warmLimit       = time.Second
+	unsavedAfter    = 2 * time.Second
+	slowestMajority = 7 * time.Second  // saves may be slow for so long after a fault
+	refill          = 30 * time.Second // and encodes for so long
+	segmentPlays    = 4 * time.Second
+	takeoverLimit   = 60 * time.Second
+	unreadyLimit    = 1300*time.Millisecond + grain
+	leaseLasts      = 25 * time.Second // a node may answer for at least so long after it has lost its majority
+	learningTime    = 2 * time.Second  // a sound node knows of a saved segment after this long
 )
 
 // service checks who was served, who was refused, and how quickly.
@@ -45,6 +48,9 @@ func (c *checker) service() {
 			c.measure("turned away", e.Took)
 		case sound:
 			c.expect(NeverDropped, served, "%s, on a node that had a majority", e)
+			if playsOn := e.Kind == Segment && e.Began == 0; playsOn && c.allSound(e.Sent-refill, e.ended()) {
+				c.expect(NeverDropped, e.Took <= segmentPlays, "%s came after the segment before it had ended, with every node sound", e)
+			}
 			short := redirects(e) && !wholeLadder(&Event{Path: e.Header["Location"]})
 			if short {
 				c.measure("short ladder", e.Took)

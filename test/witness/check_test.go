@@ -290,6 +290,7 @@ func TestAnUnsavedSegmentMustBeLateUncacheableAndTheSame(t *testing.T) {
 	} {
 		s := soundStory()
 		e := *s["cold"]
+		e.Node, e.Sent = "n2", 24*second // while n1 is cut off
 		e.Began, e.Took, e.Header = 0, unsavedAfter, maps.Clone(e.Header)
 		e.Header["X-Wick-Saved"], e.Header["Cache-Control"] = "no", "no-store"
 		spoil(&e)
@@ -297,6 +298,42 @@ func TestAnUnsavedSegmentMustBeLateUncacheableAndTheSame(t *testing.T) {
 		broken := s.check(t).broken()
 		if len(broken) > 1 || cmp.Or(broken...) != want {
 			t.Errorf("found %q, and not %q", broken, want)
+		}
+	}
+}
+
+func TestAnUnsavedSegmentNeedsAFaultAWatcherAndOneBody(t *testing.T) {
+	for name, c := range map[string]struct {
+		want  []Promise
+		spoil func(*Event)
+	}{
+		"sound":       {nil, func(*Event) {}},
+		"no fault":    {[]Promise{StaysSaved}, func(e *Event) { e.Sent = 10 * second }},
+		"a start":     {[]Promise{StaysSaved}, func(e *Event) { e.Began = e.Sent }},
+		"other bytes": {[]Promise{SameBytes}, func(e *Event) { e.Hash, e.Header["ETag"] = "x", `"x"` }},
+	} {
+		s := soundStory()
+		for _, event := range []string{"first reply", "second reply"} {
+			e := *s["cold"]
+			e.Key, e.Node, e.Began, e.Sent, e.Took, e.Hash = "never saved", "n2", 0, 24*second, unsavedAfter, "u"
+			e.Header = map[string]string{"X-Wick-Saved": "no", "Cache-Control": "no-store", "ETag": `"u"`, "Content-Length": "9"}
+			s[event] = &e
+		}
+		c.spoil(s["second reply"])
+		if broken := s.check(t).broken(); !slices.Equal(broken, c.want) {
+			t.Errorf("%s: found %q, and not %q", name, broken, c.want)
+		}
+	}
+}
+
+func TestOnlyAFaultExcusesAStall(t *testing.T) {
+	for sent, want := range map[Time][]Promise{10 * second: {NeverDropped}, 24 * second: nil} {
+		s := soundStory()
+		next := *s["warm"]
+		next.Began, next.Sent, next.Took = 0, sent, segmentPlays+tick
+		s["next"] = &next
+		if broken := s.check(t).broken(); !slices.Equal(broken, want) {
+			t.Errorf("at %s: found %q, and not %q", sent, broken, want)
 		}
 	}
 }

@@ -187,3 +187,8 @@ func (t *timeline) stretches(holds func(i int) bool, do func(from, to Time)) {
 func (t *timeline) anyOf(state map[string]track, i int) bool {
 	return slices.ContainsFunc(t.nodes, func(n string) bool { return state[n][i] })
 }
+
+// allSound reports whether every node had a majority throughout.
+func (t *timeline) allSound(from, to Time) bool {
+	return !slices.ContainsFunc(t.nodes, func(n string) bool { return !t.always(t.sound[n], max(from, t.begin+grain), to) })
+}

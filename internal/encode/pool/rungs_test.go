@@ -223,17 +223,23 @@ func TestTheLiteRungKeepsTheLoopFilterOfASourceThatWouldDrift(t *testing.T) {
 
 func TestTheLiteRungOpensWithTheTitlesFirstPicture(t *testing.T) {
 	t.Parallel()
-	for name, options := range map[string]string{"prores.mov": "-c:v prores_aw -profile:v 0", "h264.ts": fixedGOPs + "-bf 1"} {
+	for name, c := range map[string]struct {
+		options      string
+		frames, kept int
+	}{
+		"prores.mov": {"-c:v prores_aw -profile:v 0", 102, 51}, // its second segment begins on a picture that is left out
+		"h264.ts":    {fixedGOPs + "-bf 1", 47, 23},            // one GOP, in which every odd picture is a B-frame
+	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			e := newEncoder(t)
-			source := videotest.Make(t, name, options, picture("1920:1080", "25", 47))
+			source := videotest.Make(t, name, c.options, picture("1920:1080", "25", c.frames))
 			trimmed := recipe.Options{Profile: profile.Profile{Rungs: "1080"}, Preparation: recipe.Preparation{Start: time.Second / 25}}
 			plan, _, err := e.ProbeWith(t.Context(), source, trimmed)
 			require.NoError(t, err)
 			path, _ := track(t, e, &plan, media.RLite, 0)
 			frames := videotest.Watch(t, path).Frames
-			require.Len(t, frames, 23)
+			require.Len(t, frames, c.kept)
 			for i, frame := range frames {
 				require.Equal(t, max(1, 2*i), frame.Number, "it leaves out the other odd pictures")
 			}

@@ -70,8 +70,8 @@ func (l *lane) enter(ctx context.Context) (turnedAway bool, err error) {
 		}
 		l.master = master
 		if master.Steering != "" && !l.script.ticketless(l.number) {
-			node := l.node
-			l.steering.Go(func() { l.followSteering(ctx, master, node) })
+			poller := &lane{viewer: l.viewer, node: l.node}
+			l.steering.Go(func() { poller.followSteering(ctx, master) })
 		}
 		return false, nil
 	}
@@ -90,7 +90,7 @@ func (l *lane) lacksRungs(ctx context.Context, master document) bool {
 	}
 	ctx, cancel := context.WithTimeout(ctx, askTimeout)
 	defer cancel()
-	listed, _ := l.balancer.other(nil).api.StaleTitle(ctx, string(l.title.id)) // a failure proves nothing
+	listed, _ := l.balancer.other(nil).api.StaleTitle(ctx, l.revision.Exact()) // a failure proves nothing
 	rungs := 0
 	for name := range listed.Saved {
 		r, err := media.ParseRendition(name)
@@ -132,6 +132,9 @@ func (l *lane) open(ctx context.Context, t playlist.Track) (document, error) {
 	list, err := l.read(got, at, steered, record.MediaPlaylist, t.Rendition)
 	if err != nil {
 		return document{}, err
+	}
+	if listed := list.RenditionOr(t.Rendition); steered != "" && listed.Tier() > t.Rendition.Tier() {
+		return document{}, l.fault(record.BadSteering, at.Path, "it lists "+listed.String())
 	}
 	initAt := list.resolve(list.Init)
 	got, err = l.get(ctx, request{path: initAt})

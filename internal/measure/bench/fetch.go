@@ -51,6 +51,7 @@ func newHTTPClient(nodes int) *http.Client {
 type request struct {
 	path      string // with its query
 	segment   bool   // the body is hashed and dropped, not kept
+	encrypted bool   // the segment's ETag is not its hash
 	admission bool   // a 503 is final, and a redirect is in order
 	cmcd      string
 }
@@ -246,7 +247,7 @@ func (l *lane) readSegment(q request, resp *http.Response) (r reply, err error) 
 	if resp.ContentLength < 0 {
 		return r, l.fault(record.NoLength, q.path, "")
 	}
-	if etag := resp.Header.Get("Etag"); etag != `"`+r.digest.String()+`"` {
+	if etag := resp.Header.Get("Etag"); !q.encrypted && etag != `"`+r.digest.String()+`"` {
 		return r, l.fault(record.WrongBody, q.path, fmt.Sprintf("%d bytes hash to %s, and the ETag is %.70s", r.size, r.digest, etag))
 	}
 	// A reply that a cache may keep is held to the promises of a saved one, whatever it says.

@@ -74,6 +74,7 @@ func TestOnlyViewersWithATicketAreSteered(t *testing.T) {
 				if polls.Add(1) == 2 {
 					close(obeyed)
 				}
+				w.Header().Set("Cache-Control", "no-store")
 				return send(w, `{"TTL":1,"PATHWAY-PRIORITY":["low"],"PATHWAY-CLONES":[{"ID":"low","URI-REPLACEMENT":{"PARAMS":{"top":"360p"}}}]}`)
 			case strings.Contains(file, "/viewer/"):
 				const list = "#EXTM3U\n#EXT-X-TARGETDURATION:4\n#EXT-X-MAP:URI=\"%s/head\"\n#EXTINF:4,\n%[1]s/0/media?v=T\n#EXTINF:4,\n%[1]s/1/media?v=T\n#EXT-X-ENDLIST\n"
@@ -90,5 +91,47 @@ func TestOnlyViewersWithATicketAreSteered(t *testing.T) {
 		})
 		require.Equal(t, want, secondSegment.Load())
 		assert.Equal(t, ticketless == 0, polls.Load() > 0)
+	}
+}
+
+func TestBadSteeringIsAFault(t *testing.T) {
+	t.Parallel()
+	const sound = `{"TTL":1,"PATHWAY-PRIORITY":["low"],"PATHWAY-CLONES":[{"ID":"low","URI-REPLACEMENT":{"PARAMS":{"top":"360p"}}}]}`
+	for detail, reply := range map[string]struct{ caching, manifest string }{
+		"Cache-Control":  {"max-age=60", sound},
+		"end of JSON":    {"no-store", "{"},
+		"it lists 1080p": {"no-store", sound},
+	} {
+		t.Run(detail, func(t *testing.T) {
+			t.Parallel()
+			c := shortRun()
+			c.Viewers, c.Session, c.Switches, c.Ramp, c.Duration = 0, 100*time.Hour, 0, 0, 5*time.Second
+			c.Ticketless, c.Mix, c.Premiere = 0, [4]float64{media.R360: 1}, Premiere{Viewers: 1, Title: "t0"}
+			var polls atomic.Int64
+			obeyed := make(chan struct{})
+			rec := runAgainst(t, c, func(_ int, w http.ResponseWriter, r *http.Request) bool {
+				switch file := r.URL.Path; {
+				case path.Base(file) == entryFile:
+					return send(w, benchtest.Master("t0", 4, false)+`#EXT-X-CONTENT-STEERING:SERVER-URI="steering.json"`+"\n")
+				case path.Base(file) == "steering.json":
+					if polls.Add(1) == 2 {
+						close(obeyed)
+					}
+					w.Header().Set("Cache-Control", reply.caching)
+					return send(w, reply.manifest)
+				case r.FormValue("top") != "":
+					return send(w, "#EXTM3U\n#EXT-X-TARGETDURATION:4\n#EXT-X-MAP:URI=\"../1080p/head\"\n#EXTINF:4,\n../1080p/0/media\n#EXT-X-ENDLIST\n")
+				case benchtest.IsSegment(r):
+					select {
+					case <-obeyed:
+					case <-r.Context().Done():
+					}
+				}
+				return false
+			})
+			require.NotEmpty(t, rec.Faults)
+			assert.Equal(t, record.BadSteering, rec.Faults[0].Kind)
+			assert.Contains(t, rec.Faults[0].Detail, detail)
+		})
 	}
 }

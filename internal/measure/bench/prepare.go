@@ -58,13 +58,22 @@ func liveSlots(cluster api.Cluster) (slots int) {
 }
 
 func titleOf(t api.Title) title {
-	return title{id: media.TitleID(t.ID), segments: max(1, t.Segments), length: seconds(t.Duration)}
+	return title{id: media.TitleID(t.ID).Base(), segments: max(1, t.Segments), length: seconds(t.Duration)}
+}
+
+// asLive turns what the API says of a title, which is about its newest revision, into what viewers get.
+func asLive(ctx context.Context, client *api.Client, t api.Title) (api.Title, error) {
+	if t.LiveRevision == 0 {
+		return t, nil
+	}
+	return client.Title(ctx, media.TitleID(t.ID).At(t.LiveRevision).Exact())
 }
 
 // plays reports whether viewers may watch a title from now until a time. A release without takedowns gives no state.
 func plays(t api.Title, until time.Time) bool {
 	lasts := t.AvailableUntil.IsZero() || t.AvailableUntil.After(until)
-	return cmp.Or(t.State, api.Available) == api.Available && lasts
+	hasAired := !t.Staged || t.LiveRevision != 0
+	return cmp.Or(t.State, api.Available) == api.Available && lasts && hasAired
 }
 
 // readCatalogue lists up to limit of the titles that play throughout a run, most popular first.
@@ -78,7 +87,11 @@ func readCatalogue(ctx context.Context, client *api.Client, c *Config, limit int
 		}
 		for _, t := range page.Titles {
 			if plays(t, end) && !strings.HasPrefix(t.ID, premierePrefix) && len(titles) < limit {
-				titles = append(titles, titleOf(t))
+				live, err := asLive(ctx, client, t)
+				if err != nil {
+					return nil, fmt.Errorf("title %s: %w", t.ID, err)
+				}
+				titles = append(titles, titleOf(live))
 			}
 		}
 		after = page.Next
@@ -164,6 +177,9 @@ func readSaved(ctx context.Context, client *api.Client, cluster api.Cluster, ses
 			t, err := client.At(nodes[i%len(nodes)].URL).StaleTitle(call, string(id))
 			if err != nil {
 				t, err = client.Title(ctx, string(id))
+			}
+			if err == nil {
+				t, err = asLive(ctx, client, t)
 			}
 			// The premiere may be yet to be imported.
 			if err != nil && !api.HasStatus(err, http.StatusNotFound) {

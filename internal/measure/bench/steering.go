@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/wick-cluster/wick/internal/measure/bench/playlist"
+	"github.com/wick-cluster/wick/internal/measure/record"
 	"github.com/wick-cluster/wick/internal/media"
 	"github.com/wick-cluster/wick/internal/sleep"
 )
@@ -53,7 +54,7 @@ func (m *steeringManifest) query() string {
 }
 
 // followSteering keeps the viewer's pathway current until ctx ends.
-func (v *viewer) followSteering(ctx context.Context, master document, node *backend) {
+func (l *lane) followSteering(ctx context.Context, master document) {
 	at, err := master.base.Parse(master.Steering)
 	pause := steeringRetry
 	var pathways []string
@@ -63,14 +64,14 @@ func (v *viewer) followSteering(ctx context.Context, master document, node *back
 			query.Set("_HLS_pathway", pathways[0])
 			at.RawQuery = query.Encode()
 		}
-		manifest, pollErr := v.pollSteering(ctx, node.url+at.RequestURI())
+		manifest, pollErr := l.pollSteering(ctx, at.RequestURI())
 		if pollErr == nil {
-			v.pathway.Store(manifest.query())
+			l.pathway.Store(manifest.query())
 			pathways = manifest.Priority
 			pause = max(time.Second, seconds(manifest.TTL))
 			at, err = at.Parse(manifest.Reload)
 		} else {
-			node = cmp.Or(v.balancer.front, v.balancer.other(node))
+			l.node = cmp.Or(l.balancer.front, l.balancer.other(l.node))
 		}
 		if !sleep.For(ctx, pause) {
 			return
@@ -78,28 +79,37 @@ func (v *viewer) followSteering(ctx context.Context, master document, node *back
 	}
 }
 
-func (v *viewer) pollSteering(ctx context.Context, address string) (manifest steeringManifest, _ error) {
+func (l *lane) pollSteering(ctx context.Context, path string) (manifest steeringManifest, _ error) {
+	l.asked = time.Now()
 	ctx, cancel := context.WithTimeout(ctx, steeringTimeout)
 	defer cancel()
-	req, err := http.NewRequestWithContext(ctx, http.MethodGet, address, nil)
+	req, err := http.NewRequestWithContext(ctx, http.MethodGet, l.node.url+path, nil)
 	if err != nil {
 		return manifest, err
 	}
-	resp, release, err := v.send(req)
+	resp, release, err := l.send(req)
 	if err != nil {
 		return manifest, err
 	}
 	defer release()
 	defer resp.Body.Close()
+	if ctx.Err() != nil { // as in try
+		return manifest, ctx.Err()
+	}
 	if resp.StatusCode != http.StatusOK {
-		return manifest, fmt.Errorf("steering: %s", resp.Status)
+		return manifest, l.readRefusal(request{path: path}, resp)
 	}
 	body, err := io.ReadAll(io.LimitReader(resp.Body, playlist.MaxSize))
 	if err != nil {
 		return manifest, err
 	}
-	err = json.Unmarshal(body, &manifest)
-	return manifest, err
+	if caching := resp.Header.Get("Cache-Control"); !strings.Contains(caching, "private") && !strings.Contains(caching, "no-store") {
+		return manifest, l.fault(record.BadSteering, path, fmt.Sprintf("Cache-Control %.100q", caching))
+	}
+	if err := json.Unmarshal(body, &manifest); err != nil {
+		return manifest, l.fault(record.BadSteering, path, err.Error())
+	}
+	return manifest, nil
 }
 
 // locate gives the URL at which this viewer now loads a track's playlist, and the query that steering added to it.

@@ -329,7 +329,7 @@ func (l *lane) fetch(ctx context.Context, t playlist.Track, cmcd string) (got ar
 	l.asked = time.Now()
 	got = arrival{rendition: list.RenditionOr(t.Rendition), index: min(l.next, list.Len()-1), sent: l.asked}
 	got.length = list.Duration(got.index)
-	got.reply, err = l.get(ctx, request{path: list.resolve(list.URI(got.index)), segment: true, cmcd: cmcd})
+	got.reply, err = l.get(ctx, request{path: list.resolve(list.URI(got.index)), segment: true, encrypted: list.Encrypted, cmcd: cmcd})
 	if err != nil {
 		return got, err
 	}
@@ -337,6 +337,12 @@ func (l *lane) fetch(ctx context.Context, t playlist.Track, cmcd string) (got ar
 		Key:  media.Key{Title: l.revision, Rendition: got.rendition, Index: uint32(got.index)},
 		Body: record.FingerprintOf(got.digest), Size: uint32(got.size), Millis: uint32(got.length.Milliseconds()),
 		Asked: l.log.at(l.asked), Wait: record.TimeOf(time.Since(l.asked)), Cold: got.cold, Node: l.node.number,
+	}
+	if list.Encrypted {
+		l.log.write(func(r *record.Record) { r.NoteEncrypted(l.revision) })
+	}
+	if got.unsaved && l.stage == starting {
+		_ = l.fault(record.UnsavedStart, s.Key.String(), "after "+s.Wait.String())
 	}
 	if got.unsaved {
 		l.log.write(func(r *record.Record) { r.Unsaved = append(r.Unsaved, s) })

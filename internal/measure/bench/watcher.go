@@ -55,7 +55,7 @@ func (w *watcher) probe(key media.Key, n *backend) {
 	}
 	w.ask(func(ctx context.Context) {
 		at := w.log.now()
-		if said, err := n.api.Segment(ctx, string(key.Title), key.Rendition.String(), int(key.Index)); err == nil {
+		if said, err := n.api.Segment(ctx, key.Title.Exact(), key.Rendition.String(), int(key.Index)); err == nil {
 			p := record.ProbeOf(key, said)
 			p.At, p.Node = at, n.number
 			w.log.write(func(r *record.Record) { r.Probes = append(r.Probes, p) })
@@ -90,7 +90,7 @@ func (w *watcher) lookUpUntilAnswered(underWay context.Context, key media.Key, s
 	for {
 		n, asked := w.balancer.other(serving), w.log.now()
 		ctx, cancel := context.WithTimeout(w.ctx, askTimeout)
-		said, err := n.api.Segment(ctx, string(key.Title), key.Rendition.String(), int(key.Index))
+		said, err := n.api.Segment(ctx, key.Title.Exact(), key.Rendition.String(), int(key.Index))
 		cancel()
 		if err == nil {
 			l := record.Lookup{Key: key, Asked: asked, Answered: w.log.now(), Node: n.number, Saved: said.Saved}

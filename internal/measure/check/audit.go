@@ -139,7 +139,7 @@ func (a *auditor) findLive(ctx context.Context) {
 func (a *auditor) lookUp(ctx context.Context, s *record.Segment, nodes ...uint32) error {
 	var first api.Segment
 	for i, node := range nodes {
-		said, err := a.client.At(a.urls[node]).Segment(ctx, a.nameOf(s.Key.Title), s.Key.Rendition.String(), int(s.Key.Index))
+		said, err := a.client.At(a.urls[node]).Segment(ctx, s.Key.Title.Exact(), s.Key.Rendition.String(), int(s.Key.Index))
 		if err != nil && !api.HasStatus(err, http.StatusNotFound) {
 			return err
 		}

@@ -63,7 +63,7 @@ func (j *judge) surelyAbsent(id media.TitleID, from, to record.Time) bool {
 
 // catalogue checks that nothing played while it was absent, and that new viewers got new revisions.
 func (j *judge) catalogue() {
-	if !slices.ContainsFunc(j.opts.Stated, func(s record.Stated) bool { return s.Kind == record.Withdrawn || s.Kind == record.Replaced }) {
+	if !slices.ContainsFunc(j.opts.Stated, isOfCatalogue) {
 		return
 	}
 	served := func(key media.Key, node uint32, from, to record.Time) {
@@ -111,12 +111,4 @@ func (a *auditor) stillAbsent(ctx context.Context) error {
 		}
 	}
 	return nil
-}
-
-// nameOf is how the API knows a revision. There a title's own id stands for its newest.
-func (a *auditor) nameOf(id media.TitleID) string {
-	if a.replacedBy(id, record.Forever) > 1 {
-		return id.Exact()
-	}
-	return string(id)
 }

@@ -121,6 +121,8 @@ func (r *Result) String() string {
 			verdict = fmt.Sprintf("BROKEN %d times", f.Violations)
 		} else if f.Undecided > 0 {
 			verdict = fmt.Sprintf("UNDECIDED %d times, and otherwise held", f.Undecided)
+		} else if f.Checked == 0 {
+			verdict = "UNTESTED"
 		}
 		fmt.Fprintf(&b, "P%d %s: %s (%d checked)\n", f.Promise, verdict, promiseNames[f.Promise], f.Checked)
 		for _, example := range f.Examples {

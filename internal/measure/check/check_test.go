@@ -91,6 +91,29 @@ func TestASoundRecordPasses(t *testing.T) {
 	}
 }
 
+func TestOnlyAStatedFaultExcusesStalls(t *testing.T) {
+	stalling := func(stalled record.Time) func(*record.Record) {
+		return func(r *record.Record) {
+			r.Timeline = make(record.Timeline, 100)
+			r.Timeline[80] = record.Moment{Played: 1000 * second, Stalled: stalled}
+		}
+	}
+	assert.Empty(t, judged(t, Options{}, stalling(second/2)).Broken())
+	assert.Empty(t, judged(t, stating(record.Down, "n3", 45, 55), stalling(2*second)).Broken())
+	assert.Equal(t, []Promise{PlaybackKept}, judged(t, Options{}, stalling(2*second)).Broken())
+	assert.Equal(t, []Promise{PlaybackKept}, judged(t, stating(record.Down, "n3", 40, 45), stalling(2*second)).Broken())
+}
+
+func TestSlownessExcusesNoLateStart(t *testing.T) {
+	assert.Equal(t, []Promise{StartsInTime}, judged(t, stating(record.Slow, "", 0, 60), spent(1, 1, second)).Broken())
+}
+
+func TestARecordWithNoRequestProvesNothing(t *testing.T) {
+	empty := &record.Record{Run: flawless().Run}
+	require.ErrorContains(t, new(Options).Validate(empty), "no request")
+	assert.NotContains(t, Record(empty, Options{}).String(), "held")
+}
+
 func TestEachBreachIsFoundUnderItsPromiseAlone(t *testing.T) {
 	for want, breaches := range map[Promise]map[string]func(*record.Record){
 		SavedForever: {
@@ -107,6 +130,8 @@ func TestEachBreachIsFoundUnderItsPromiseAlone(t *testing.T) {
 			"playlist changed":          func(r *record.Record) { r.Documents[1].Content++ },
 			"another segment's bytes":   func(r *record.Record) { r.Segments = append(r.Segments, record.Segment{Key: key.At(1), Body: 1}) },
 			"body against its ETag":     fault(record.WrongBody),
+			"bad steering":              fault(record.BadSteering),
+			"a shorter rung":            func(r *record.Record) { r.Documents[1].Path, r.Documents[1].Entries = "steered", 7 },
 			"no length":                 fault(record.NoLength),
 			"incomplete playlist":       fault(record.BadPlaylist),
 			"listed segment is missing": fault(record.NotFound),
@@ -309,6 +334,7 @@ func TestAudit(t *testing.T) {
 			if !ok || node != 2 {
 				return false
 			}
+			name = strings.Replace(name, "~1/", "/", 1)
 			s := api.Segment{Saved: true, SHA256: media.Sum([]byte(name)).String(), Size: len(name), Epoch: 2, Holders: []string{"n1", "n2"}}
 			change(&s)
 			return json.NewEncoder(w).Encode(s) == nil

@@ -2,14 +2,18 @@ package check
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 
 	"github.com/wick-cluster/wick/internal/measure/record"
 )
 
-// Validate says whether the stated faults name a node that the run did not have.
+// Validate refuses a record that can prove nothing, and stated faults that name a node that the run did not have.
 func (o *Options) Validate(rec *record.Record) error {
+	if len(rec.Starts)+len(rec.Segments)+len(rec.Faults) == 0 {
+		return errors.New(`the record has no request: give "wick bench" more viewers or more time`)
+	}
 	for _, s := range o.Stated {
 		ofNode := s.Kind == record.Down || s.Kind == record.CutOff
 		if ofNode && !slices.ContainsFunc(rec.Run.Nodes, func(n record.Node) bool { return n.ID == s.Subject }) {
@@ -34,6 +38,17 @@ func (j *judge) outages() []record.Interval { return j.stated("", record.NoMajor
 // faultTimes lists when a node was down or cut off.
 func (j *judge) faultTimes(id string) []record.Interval {
 	return j.stated(id, record.Down, record.CutOff)
+}
+
+// hadFault reports whether any fault is stated between two moments. A change of the catalogue is none.
+func (j *judge) hadFault(from, to record.Time) bool {
+	return slices.ContainsFunc(j.opts.Stated, func(s record.Stated) bool {
+		return !isOfCatalogue(s) && touches([]record.Interval{s.Interval}, from, to)
+	})
+}
+
+func isOfCatalogue(s record.Stated) bool {
+	return s.Kind == record.Withdrawn || s.Kind == record.Replaced
 }
 
 func touches(times []record.Interval, from, to record.Time) bool {

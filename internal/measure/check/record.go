@@ -45,8 +45,10 @@ func (j *judge) record() {
 	j.clocks()
 	j.catalogue()
 	j.documents()
+	j.rungLengths()
 	j.faults()
 	j.starts()
+	j.stalls()
 	j.coordinators()
 	if len(rec.Shards) < rec.Run.Shards {
 		j.note("only %d of the run's %d shards were checked", len(rec.Shards), rec.Run.Shards)
@@ -107,12 +109,13 @@ func (j *judge) ledgerEntry(p record.Probe) {
 		return
 	}
 	holders := slices.Compact(slices.Sorted(slices.Values(p.Holders)))
+	isAsRecorded := p.Body == served.Body && p.Size == served.Size
 	j.Of(SavedForever).Checked++
 	switch {
 	case !p.Saved:
 		j.violate(SavedForever, "%s was served at %s, and %s said at %s that it is not saved", p.Key, served.Served(), j.node(p.Node), p.At)
 		return
-	case p.Body != served.Body || p.Size != served.Size:
+	case !isAsRecorded && !j.rec.Encrypted[p.Key.Title]:
 		j.violate(SavedForever, "%s was served as %s (%d bytes), and %s has it recorded as %s (%d bytes)",
 			p.Key, served.Body, served.Size, j.node(p.Node), p.Body, p.Size)
 	case slices.Equal(holders, []string{record.InArchive}): // the audit fetches it like any other
@@ -172,18 +175,36 @@ func (j *judge) documents() {
 	}
 }
 
+// rungLengths checks that a viewer who switches or is steered to another rung finds as many segments there.
+func (j *judge) rungLengths() {
+	first := map[media.TitleID]record.Document{}
+	for _, d := range j.rec.Documents {
+		if d.Kind != record.MediaPlaylist || d.Rendition.Kind() != media.Video {
+			continue
+		}
+		was, seen := first[d.Title]
+		if !seen {
+			first[d.Title] = d
+		} else if j.expect(ManifestsHold, was.Entries == d.Entries) {
+			j.violate(ManifestsHold, "%s lists %d segments, and %s lists %d", was.Path, was.Entries, d.Path, d.Entries)
+		}
+	}
+}
+
 var faultRules = [...]struct {
 	breaks Promise
 	what   string
 }{
-	record.WrongBody:   {ManifestsHold, "a body that does not match its ETag"},
-	record.NoLength:    {ManifestsHold, "a segment without Content-Length"},
-	record.BadPlaylist: {ManifestsHold, "a bad playlist"},
-	record.NotFound:    {ManifestsHold, "404 for something that is listed"},
-	record.NoRetryHint: {StartsInTime, "a refusal without a retry hint"},
-	record.BadStatus:   {PlaybackKept, "an error"},
-	record.Shed:        {PlaybackKept, "no segment for a viewer who was watching"},
-	record.BadRedirect: {ManifestsHold, "a bad redirect"},
+	record.WrongBody:    {ManifestsHold, "a body that does not match its ETag"},
+	record.NoLength:     {ManifestsHold, "a segment without Content-Length"},
+	record.BadPlaylist:  {ManifestsHold, "a bad playlist"},
+	record.NotFound:     {ManifestsHold, "404 for something that is listed"},
+	record.NoRetryHint:  {StartsInTime, "a refusal without a retry hint"},
+	record.BadStatus:    {PlaybackKept, "an error"},
+	record.Shed:         {PlaybackKept, "no segment for a viewer who was watching"},
+	record.BadRedirect:  {ManifestsHold, "a bad redirect"},
+	record.UnsavedStart: {SavedForever, "an unsaved segment to a viewer who was not yet watching"},
+	record.BadSteering:  {ManifestsHold, "bad steering"},
 }
 
 func (j *judge) faults() {

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/wick-cluster/wick/internal/measure/record"
+	"github.com/wick-cluster/wick/internal/media"
 )
 
 // A viewer who is watching may get a segment that is marked as unsaved. That proves nothing of the ledger,
@@ -16,7 +17,16 @@ const (
 )
 
 func (j *judge) unsaved() {
+	bodies := map[media.Key]record.Fingerprint{}
 	for _, s := range j.rec.Unsaved {
+		if j.expect(SavedForever, j.hadFault(s.Asked-slowestMajority, s.Served())) {
+			j.violate(SavedForever, "%s served %s unsaved at %s, with no stated fault", j.node(s.Node), s.Key, s.Served())
+		}
+		other, seen := bodies[s.Key]
+		if j.expect(SavedForever, !seen || other == s.Body) {
+			j.violate(SavedForever, "%s was served unsaved as %s, and as %s by %s at %s", s.Key, other, s.Body, j.node(s.Node), s.Served())
+		}
+		bodies[s.Key] = s.Body
 		if j.expect(SavedForever, s.Wait >= unsavedAfter) {
 			j.violate(SavedForever, "%s served %s unsaved at %s, after only %s", j.node(s.Node), s.Key, s.Served(), s.Wait)
 		}

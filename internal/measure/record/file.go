@@ -18,7 +18,9 @@ import (
 // A file is this line, then a Record as gzipped CBOR.
 const (
 	magic   = "wick record "
-	version = "4\n"
+	version = "5\n"
+	// oldVersion lacks only Encrypted and the last two kinds of fault.
+	oldVersion = "4\n"
 )
 
 // maxSize bounds a record once it is unpacked. An hour of 125,000 viewers is about 1 GiB.
@@ -53,7 +55,7 @@ func Read(in io.Reader) (*Record, error) {
 	if !ok {
 		return nil, errors.New("not a record of wick bench")
 	}
-	if got != version {
+	if got != version && got != oldVersion {
 		return nil, fmt.Errorf("the record has format %.20q, and this wick reads format %s", strings.TrimSpace(got), strings.TrimSpace(version))
 	}
 	packed, err := gzip.NewReader(buffered)
@@ -108,7 +110,7 @@ func (r *Record) inRange() bool {
 		see(d.Node, d.Rendition, d.Kind <= Init)
 	}
 	for _, f := range r.Faults {
-		see(f.Node, 0, f.Kind <= BadRedirect)
+		see(f.Node, 0, f.Kind <= BadSteering)
 	}
 	for _, p := range r.Probes {
 		see(p.Node, p.Key.Rendition, true)

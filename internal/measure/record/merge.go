@@ -48,6 +48,9 @@ func (r *Record) add(p *Record) {
 	r.Statuses = append(r.Statuses, p.Statuses...)
 	r.Health = append(r.Health, p.Health...)
 	r.Stated = append(r.Stated, p.Stated...)
+	for id := range p.Encrypted {
+		r.NoteEncrypted(id)
+	}
 	for step, m := range p.Timeline {
 		stepOf(&r.Timeline, step).Add(m)
 	}

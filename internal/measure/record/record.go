@@ -38,7 +38,7 @@ func (i Interval) Has(t Time) bool { return i.From <= t && t < i.To }
 // Overlap is how much of the time from one moment to another lies in the interval.
 func (i Interval) Overlap(from, to Time) Time { return max(0, min(to, i.To)-max(from, i.From)) }
 
-// Fingerprint is the first 8 bytes of a SHA-256. Each body is held against its whole ETag as it arrives.
+// Fingerprint is the first 8 bytes of a SHA-256. Each clear body is held against its whole ETag as it arrives.
 type Fingerprint uint64
 
 // FingerprintOf shortens a digest.
@@ -48,10 +48,12 @@ func (f Fingerprint) String() string { return fmt.Sprintf("%016x", uint64(f)) }
 
 // Record is one run, or one process's share of it.
 type Record struct {
-	Run       Run
-	Starts    []Start
-	Segments  []Segment
-	Unsaved   []Segment `cbor:",omitempty"` // every reply that was marked so; Segments has the others
+	Run      Run
+	Starts   []Start
+	Segments []Segment
+	Unsaved  []Segment `cbor:",omitempty"` // every reply that was marked so; Segments has the others
+	// Encrypted has the revisions whose segments came encrypted. The ledger has the hashes of their clear bytes.
+	Encrypted map[media.TitleID]bool `cbor:",omitempty"`
 	Documents []Document
 	Faults    []Fault
 	Probes    []Probe
@@ -67,6 +69,14 @@ type Record struct {
 	Cluster   *Cluster // from shard 0 alone
 	// Parts are the records that were merged into this one, if there were several. Each has its own clock.
 	Parts []*Record `cbor:"-"`
+}
+
+// NoteEncrypted adds a revision to Encrypted.
+func (r *Record) NoteEncrypted(id media.TitleID) {
+	if r.Encrypted == nil {
+		r.Encrypted = map[media.TitleID]bool{}
+	}
+	r.Encrypted[id] = true
 }
 
 // Run is what all shards of a run agree on.
@@ -240,14 +250,16 @@ type FaultKind uint8
 
 // The kinds of fault. A broken connection is not among them: the viewer sees it, and asks again.
 const (
-	WrongBody   FaultKind = iota // 200, but the body does not hash to its ETag
-	NoLength                     // 200 without Content-Length, so that a cut would go unseen
-	BadPlaylist                  // 200, but not a complete playlist
-	NotFound                     // 404 or 410 for something that is listed
-	NoRetryHint                  // 503 without Retry-After
-	BadStatus                    // a status that the interface does not give for the request
-	Shed                         // a later segment was refused by every node tried, or never came
-	BadRedirect                  // a redirect that may be cached, is not relative or does not end
+	WrongBody    FaultKind = iota // 200, but the body does not hash to its ETag
+	NoLength                      // 200 without Content-Length, so that a cut would go unseen
+	BadPlaylist                   // 200, but not a complete playlist
+	NotFound                      // 404 or 410 for something that is listed
+	NoRetryHint                   // 503 without Retry-After
+	BadStatus                     // a status that the interface does not give for the request
+	Shed                          // a later segment was refused by every node tried, or never came
+	BadRedirect                   // a redirect that may be cached, is not relative or does not end
+	UnsavedStart                  // a viewer's first segment was marked as unsaved
+	BadSteering                   // a steering manifest that a shared cache may keep or that can't be read, or one that leads to a higher rung
 )
 
 // Fault is one wrong reply.

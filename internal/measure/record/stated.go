@@ -19,6 +19,7 @@ const (
 	CutOff     StatedKind = "cut-off"     // a node ran, but was parted from the majority
 	NoMajority StatedKind = "no-majority" // no majority could work together
 	NoRoom     StatedKind = "no-room"     // the cluster was short of slots or disk
+	Slow       StatedKind = "slow"        // disks, links, encoders or sources were slow or failing, which excuses no start
 	Withdrawn  StatedKind = "withdrawn"   // a title, or one revision such as film~1, was withdrawn or deleted
 	Replaced   StatedKind = "replaced"    // a revision such as film~2 had been imported
 )

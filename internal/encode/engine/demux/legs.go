@@ -25,7 +25,8 @@ func (f *File) carries(id int, s recipe.Stream) bool {
 	if leg := f.legs[f.leg]; leg.Of == s.ID {
 		return id == leg.ID
 	}
-	return id == s.ID || slices.ContainsFunc(f.container.PIDRanges, func(l recipe.PIDRange) bool { return l.Of == s.ID && l.ID == id })
+	movesItToID := func(l recipe.PIDRange) bool { return l.Of == s.ID && l.ID == id }
+	return id == s.ID || slices.ContainsFunc(f.container.PIDRanges, movesItToID)
 }
 
 // Leg counts the changes of PID before the last packet. A new leg may need a new decoder.

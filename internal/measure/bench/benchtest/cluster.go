@@ -86,7 +86,7 @@ func (c *Cluster) isSaved(k media.Key) bool {
 func keyOf(r *http.Request) media.Key {
 	rendition, _ := media.ParseRendition(r.PathValue("rendition"))
 	index, _ := strconv.Atoi(r.PathValue("index"))
-	return media.Key{Title: media.TitleID(r.PathValue("id")), Rendition: rendition, Index: uint32(index)}
+	return media.Key{Title: media.TitleID(r.PathValue("id")).Base(), Rendition: rendition, Index: uint32(index)}
 }
 
 // Master is a title's multivariant playlist, with so many of the lowest rungs and perhaps an audio track.
@@ -164,7 +164,7 @@ func (c *Cluster) routeAPI(mux *http.ServeMux, node int) {
 		return page
 	})
 	answer("titles/{id}", func(r *http.Request) any {
-		t := title(r.PathValue("id"))
+		t := title(strings.TrimSuffix(r.PathValue("id"), "~1"))
 		t.Saved = map[string]string{}
 		for _, rendition := range media.Ladder {
 			marks := []byte(strings.Repeat("0", Segments))

@@ -33,9 +33,10 @@ type Playlist struct {
 	Listed   int       // the place in Variants of the one that is listed first
 	Steering string    // the URI of the steering manifest, if there is one
 
-	Init    string
-	uris    string // end to end
-	entries []entry
+	Init      string
+	Encrypted bool
+	uris      string // end to end
+	entries   []entry
 }
 
 // Variant is one rung, with the audio that a viewer gets who does not choose.
@@ -83,6 +84,7 @@ func Parse(body []byte, kind record.DocumentKind) (*Playlist, error) {
 		if bytes.HasPrefix(line, []byte("#EXT-X-CONTENT-STEERING")) {
 			continue
 		}
+		p.Encrypted = p.Encrypted || bytes.HasPrefix(line, []byte("#EXT-X-KEY:"))
 		listed, _, _ := bytes.Cut(line, []byte("?"))
 		listed = bytes.Replace(listed, []byte("viewer/"), nil, 1)
 		hash.Write(listed)
