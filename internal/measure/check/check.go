@@ -117,11 +117,12 @@ func (r *Result) String() string {
 	var b strings.Builder
 	for _, f := range r.Findings {
 		verdict := "held"
-		if f.Violations > 0 {
+		switch {
+		case f.Violations > 0:
 			verdict = fmt.Sprintf("BROKEN %d times", f.Violations)
-		} else if f.Undecided > 0 {
+		case f.Undecided > 0:
 			verdict = fmt.Sprintf("UNDECIDED %d times, and otherwise held", f.Undecided)
-		} else if f.Checked == 0 {
+		case f.Checked == 0:
 			verdict = "UNTESTED"
 		}
 		fmt.Fprintf(&b, "P%d %s: %s (%d checked)\n", f.Promise, verdict, promiseNames[f.Promise], f.Checked)
