@@ -48,6 +48,7 @@ import (
 	"github.com/wick-cluster/wick/internal/serve/demand"
 	"github.com/wick-cluster/wick/internal/serve/origin"
 	"github.com/wick-cluster/wick/internal/serve/stills"
+	"github.com/wick-cluster/wick/internal/sleep"
 	"github.com/wick-cluster/wick/internal/storage/archive"
 	"github.com/wick-cluster/wick/internal/storage/copies"
 	"github.com/wick-cluster/wick/internal/storage/decisions"
@@ -134,9 +135,10 @@ type node struct {
 	encoder   encode.Encoder
 	stills    *stills.Maker
 
-	readLease *readlease.Keeper
-	decisions *decisions.File
-	peerAPI   *lateHandler // for commands that have the cluster file
+	readLease    *readlease.Keeper
+	hasTakedowns *sleep.Poller
+	decisions    *decisions.File
+	peerAPI      *lateHandler // for commands that have the cluster file
 
 	standstill standstill
 	builds     atomic.Pointer[buildList]

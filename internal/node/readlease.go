@@ -20,7 +20,7 @@ import (
 //
 // Viewers also get nothing while a recovered cluster waits for its backup.
 
-// mergePoll is how often a request that waits looks whether the ledger has merged the disk's takedowns.
+// mergePoll is how often the requests that wait look whether the ledger has merged the disk's takedowns.
 const mergePoll = 5 * time.Millisecond
 
 func (n *node) holdReadLease() {
@@ -29,17 +29,13 @@ func (n *node) holdReadLease() {
 		Self: n.Self, Consensus: n.consensus, Ledger: n.ledger, Commit: n.commit.Commit, Credentials: credentials,
 		BehindProxy: len(n.Limits.TrustedProxies) > 0,
 	}, n.net)
+	n.hasTakedowns = sleep.NewPoller(mergePoll, func() bool { return !n.lacksTakedowns() })
 	n.spawn(n.readLease.Run)
 }
 
 // mayAnswer reports whether the node may answer from its ledger. It waits for that until the given time.
 func (n *node) mayAnswer(ctx context.Context, until time.Time) bool {
-	for n.lacksTakedowns() {
-		if time.Now().After(until) || !sleep.For(ctx, mergePoll) {
-			return false
-		}
-	}
-	return n.readLease.Await(ctx, until) && !n.consensus.Superseded()
+	return n.hasTakedowns.Await(ctx, until) && n.readLease.Await(ctx, until) && !n.consensus.Superseded()
 }
 
 // mayAnswerViewers is the origin's AwaitReadLease.

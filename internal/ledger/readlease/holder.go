@@ -91,12 +91,7 @@ func (k *Keeper) Left() time.Duration {
 
 // Await reports whether the node holds a lease, by the given time at the latest.
 func (k *Keeper) Await(ctx context.Context, until time.Time) bool {
-	for k.Left() == 0 {
-		if !time.Now().Before(until) || !sleep.For(ctx, pollEvery) {
-			return false
-		}
-	}
-	return true
+	return k.isLeased.Await(ctx, until)
 }
 
 // Run renews the lease until ctx ends, and then gives it up.

@@ -65,9 +65,10 @@ type Keeper struct {
 	// process tells this run of the node from earlier and later ones.
 	process uint64
 
-	lease  atomic.Pointer[lease] // nil until the first renewal
-	grants grants
-	loan   loan
+	lease    atomic.Pointer[lease] // nil until the first renewal
+	isLeased *sleep.Poller
+	grants   grants
+	loan     loan
 	// cachedLength spares every viewer's request the decoding of the setting.
 	cachedLength atomic.Pointer[Length]
 	lengthMu     sync.Mutex // held while the length changes, or a renewal takes it
@@ -79,6 +80,7 @@ type Keeper struct {
 
 func newKeeper(cfg Config, dial func(member.ID) remote) *Keeper {
 	k := &Keeper{Config: cfg, dial: dial, process: rand.Uint64()}
+	k.isLeased = sleep.NewPoller(pollEvery, func() bool { return k.Left() > 0 })
 	if cfg.BehindProxy {
 		k.loan.end = time.Now().Add(LongestLoan)
 	}
