@@ -2,6 +2,7 @@ package node
 
 import (
 	"errors"
+	"path/filepath"
 
 	"github.com/wick-cluster/wick/internal/dispatch/audit"
 	"github.com/wick-cluster/wick/internal/dispatch/audit/suspects"
@@ -12,7 +13,7 @@ import (
 // startAudit has a sample of this node's segments checked, and checks those of other nodes.
 func (n *node) startAudit() *audit.Auditor {
 	n.suspects = &suspects.List{Ledger: n.ledger, Commit: n.commit.Commit}
-	auditor := audit.New(audit.Config{Members: n.owners(), Log: n.Log})
+	auditor := audit.New(audit.Config{Members: n.owners(), Notebook: filepath.Join(n.Dir, "encoded-tracks"), Log: n.Log})
 	auditor.Judge(audit.JudgeConfig{Life: n.life(), Encoder: n.encoder, Plan: n.planToCheck, Suspect: n.suspects.Add, Metrics: n.metrics})
 	n.spawn(auditor.Run)
 	return auditor

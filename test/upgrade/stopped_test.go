@@ -37,7 +37,6 @@ func TestTheFoldersOfEveryReleaseOpenWhole(t *testing.T) {
 		l.isWholeOn(l.Nodes...)
 		l.signed.unchangedOn(t, l.Nodes...)
 		awaitNewest(t, l.Nodes[0])
-		awaitClipsDigest(t, l.Nodes[0])
 
 		l.addSubtitlesToClip()
 		l.loseEveryCopy()
@@ -53,17 +52,8 @@ func TestTheBackupsOfEveryReleaseRestoreWhole(t *testing.T) {
 		l.Stop()
 		fresh := rig.Up(t, rig.Options{Catalog: "id,duration\nother,4\n"})
 		fresh.Wick("ledger", "restore", backup)
-		awaitClipsDigest(t, fresh.Nodes[0])
 		l.isWholeOn(fresh.Nodes[0])
 		assert.Zero(t, fresh.Metric("wick_hash_mismatches_total"))
-	})
-}
-
-// awaitClipsDigest waits until an early release's source has been read whole. No segment is made before that.
-func awaitClipsDigest(t *testing.T, n *rig.Node) {
-	rig.Await(t, "the clip has its digest", func() bool {
-		clip, err := n.API.Title(t.Context(), "clip")
-		return err == nil && clip.SourceDigested
 	})
 }
 

@@ -54,7 +54,9 @@ type Config struct {
 	// CheckFirst has the first segment checked, as suits a worker, which may not live long. Otherwise
 	// the node begins as if it had just been checked.
 	CheckFirst bool
-	Log        *slog.Logger
+	// Notebook, if set, is a file in which the names of the node's tracks outlast its process.
+	Notebook string
+	Log      *slog.Logger
 }
 
 // Auditor has a sample of one node's segments checked.
@@ -63,18 +65,22 @@ type Auditor struct {
 	samples chan sample
 	guilty  chan struct{} // closed once erred is set
 
-	mu       sync.Mutex
-	tracks   map[media.TitleID]struct{} // that the node has worked on since it started
-	erred    string
-	busy     bool      // a sample is being checked
-	earliest time.Time // no sample is taken before this
-	latest   time.Time // from then on, one is taken however few segments were made
-	made     int       // segments since the last check
+	mu        sync.Mutex
+	tracks    map[media.TitleID]struct{} // that the node has worked on, and not handed in
+	unwritten []string                   // those that the Notebook lacks
+	erred     string
+	busy      bool      // a sample is being checked
+	earliest  time.Time // no sample is taken before this
+	latest    time.Time // from then on, one is taken however few segments were made
+	made      int       // segments since the last check
 }
 
 // New returns an Auditor, which works once Run is called.
 func New(c Config) *Auditor {
 	a := &Auditor{Config: c, samples: make(chan sample, 1), guilty: make(chan struct{}), tracks: map[media.TitleID]struct{}{}}
+	if c.Notebook != "" {
+		a.readNotebook()
+	}
 	if !c.CheckFirst {
 		a.noteChecked(time.Now())
 	}
@@ -95,6 +101,9 @@ func (a *Auditor) Inherit(earlier *Auditor) {
 
 // Run has samples checked until ctx ends.
 func (a *Auditor) Run(ctx context.Context) {
+	if a.Notebook != "" {
+		go a.keepNotebook(ctx) // a disk that hangs must not hold up a stop
+	}
 	for {
 		select {
 		case s := <-a.samples:

@@ -1,11 +1,17 @@
 package audit
 
 import (
+	"context"
 	"log/slog"
+	"maps"
+	"path/filepath"
+	"slices"
 	"testing"
+	"testing/synctest"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wick-cluster/wick/internal/known"
 	"github.com/wick-cluster/wick/internal/media"
 )
 
@@ -16,4 +22,32 @@ func TestAConvictionOutlastsAWorkersID(t *testing.T) {
 	next.Inherit(earlier)
 	require.Equal(t, earlier.Erred(), next.Erred())
 	require.Contains(t, next.tracks, media.TitleID("a"))
+}
+
+func TestTheTracksFromBeforeARestartAreHandedInOnce(t *testing.T) {
+	cfg := Config{Notebook: filepath.Join(t.TempDir(), "tracks"), Log: slog.New(slog.DiscardHandler)}
+	synctest.Test(t, func(t *testing.T) {
+		for _, name := range []media.TitleID{"a", "b"} {
+			a := New(cfg)
+			a.Made(media.Key{Title: name}, media.Digest{})
+			ctx, stop := context.WithCancel(t.Context())
+			stop()
+			a.Run(ctx)
+			synctest.Wait()
+		}
+	})
+	a := New(cfg)
+	tracks := slices.Sorted(maps.Keys(a.tracks))
+	require.Equal(t, []media.TitleID{"a", "b"}, tracks)
+
+	a.convict(media.Key{Title: "b"})
+	a.forget(tracks)
+	require.NoError(t, a.writeNotebook())
+	require.Empty(t, New(cfg).tracks)
+}
+
+func TestAWorkerThatRestartsStillKnowsItsTracks(t *testing.T) {
+	ofWorker := Config{CheckFirst: true}
+	New(ofWorker).Touched("a")
+	known.Bug(t, "does not contain", func(t require.TestingT) { require.Contains(t, New(ofWorker).tracks, media.TitleID("a")) })
 }

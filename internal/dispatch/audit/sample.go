@@ -30,14 +30,14 @@ const (
 func (a *Auditor) Touched(track media.TitleID) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	a.tracks[track] = struct{}{}
+	a.note(track)
 }
 
 // Made notes a segment that this node has made alone. It does not block.
 func (a *Auditor) Made(key media.Key, digest media.Digest) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	a.tracks[key.Title] = struct{}{}
+	a.note(key.Title)
 	a.made++
 	if a.wantsSample(key.Rendition.Kind()) {
 		a.busy = true

@@ -30,6 +30,7 @@ func (e *Encoder) encodePart(group *child.Group, p encode.Part, s *source.Source
 	if err != nil {
 		return nil, err
 	}
+	s.Remake(p.Key)
 	url, stop, err := s.Lend()
 	if err != nil {
 		return nil, err

@@ -59,6 +59,8 @@ func (d digester) Digest(context.Context, media.TitleID) (media.Source, error) {
 	return d.record, d.err
 }
 
+func (digester) Recorded(media.Key) bool { return false }
+
 func reread(t *testing.T, record media.Source, want source.State) media.Source {
 	t.Helper()
 	l := newLibrary(t)

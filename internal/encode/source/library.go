@@ -61,6 +61,8 @@ type Digester interface {
 	// Digest returns a title's record once that has a digest. The work goes on if ctx ends first.
 	// It fails with encode.ErrSource if the file is not the title's.
 	Digest(context.Context, media.TitleID) (media.Source, error)
+	// Recorded reports whether a segment has a hash on record, which any new encode of it must match.
+	Recorded(media.Key) bool
 }
 
 // Library is one node's access to all sources.

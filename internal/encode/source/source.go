@@ -27,6 +27,9 @@ type Source struct {
 	ctx   context.Context
 	close context.CancelFunc
 
+	// unchecked lets it be read without a digest. See Remake.
+	unchecked bool
+
 	waits waits
 	queue queue
 
@@ -87,6 +90,9 @@ func (s *Source) block(number int64) ([]byte, error) {
 	if err := b.await(s.ctx); err != nil {
 		return nil, err
 	}
+	if s.unchecked {
+		return b.data, nil
+	}
 	want, err := s.library.sumOf(s.ctx, k, number)
 	if err != nil {
 		return nil, err
@@ -113,9 +119,16 @@ func (s *Source) start(k *knownSource, number int64) *block {
 // ErrUndigested says that a source can't be used yet.
 var ErrUndigested = errors.New("an earlier release imported it without a digest, so it is being read whole first")
 
+// Remake spares a lost segment the wait for its source's digest, since its own hash shows whether the bytes were right.
+// Call it before any read, and only for work that keeps nothing of what it reads for another segment.
+func (s *Source) Remake(key media.Key) {
+	digester := s.library.config.Digester
+	s.unchecked = s.known.state() == Undigested && digester != nil && digester.Recorded(key)
+}
+
 // awaitDigest waits for an Undigested source's digest for as long as a read waits for a slow store.
 func (s *Source) awaitDigest() (*knownSource, error) {
-	if s.known.state() != Undigested {
+	if s.known.state() != Undigested || s.unchecked {
 		return s.known, nil
 	}
 	digester := s.library.config.Digester

@@ -14,7 +14,7 @@ const (
 	// from which the title was planned.
 	Digested State = iota
 	// Undigested is a source that a release up to 0.4 imported from samples, and has not been read whole
-	// since. No block of it may be used.
+	// since. No block of it may be used for a new segment.
 	Undigested
 	// Adopted is a source that was touched or moved while it was undigested. Its digest is of a file that
 	// reproduced the title's saved segments, which need not be the file that was imported.

@@ -3,7 +3,7 @@ package renew
 // Releases up to 0.4 could leave a title without a digest. Nothing then shows that its file is still the one
 // from which its saved segments were made, and a title must never mix two edits of a film.
 //
-// So no block of such a source is used. A node reads the file whole, and encodes a sample of the saved
+// So no new segment is made from such a source. A node reads the file whole, and encodes a sample of the saved
 // segments from what it read. If they come out the same, it records the digest, and unsaved segments are made
 // from then on, while audit.go compares the rest. Saved segments play throughout, since they need no source.
 
@@ -55,6 +55,12 @@ func (r *Renewer) Digest(ctx context.Context, id media.TitleID) (media.Source, e
 		return media.Source{}, encode.Fault("%s", v.Differs)
 	}
 	return v.Record, err
+}
+
+// Recorded implements source.Digester.
+func (r *Renewer) Recorded(key media.Key) bool {
+	_, recorded, _ := r.cfg.Ledger.Record(key) // a failed read counts as no
+	return recorded
 }
 
 func (r *Renewer) digestForViewer(ctx context.Context, id media.TitleID) (verdict, error) {
@@ -192,18 +198,24 @@ type otherBytes struct{ key media.Key }
 
 func (o otherBytes) Error() string { return fmt.Sprintf("it gives other bytes for %s", o.key) }
 
+func notReproduced(key media.Key) error {
+	return encode.Fault("%w: %w", source.ErrChanged, otherBytes{key})
+}
+
 // reproduce makes saved segments again, and compares them.
 func (r *Renewer) reproduce(ctx context.Context, plan media.Plan, saved []savedSegment, priority media.Priority) error {
 	encodes, live := errgroup.WithContext(ctx)
 	encodes.SetLimit(r.cfg.Width)
+	// Fewer segments than there is room for each get more of it, since a viewer may be waiting.
+	pace := encode.Pace{Width: min(max(1, r.cfg.Width/max(1, len(saved))), media.MaxWidth), Priority: priority}
 	for _, segment := range saved {
 		if live.Err() != nil {
 			break
 		}
 		encodes.Go(func() error {
-			body, err := encode.Segment(live, r.cfg.Encoder, &plan, segment.key, encode.Pace{Width: 1, Priority: priority})
+			body, err := encode.Segment(live, r.cfg.Encoder, &plan, segment.key, pace)
 			if err == nil && media.Sum(body) != segment.digest {
-				return encode.Fault("%w: %w", source.ErrChanged, otherBytes{segment.key})
+				return notReproduced(segment.key)
 			}
 			return err
 		})

@@ -32,6 +32,7 @@ func (c *copier) Prepare(p encode.Part, done func([]byte, error)) encode.Task {
 	s, err := c.library.Open(context.Background(), p.Key.Title, p.Plan)
 	if err == nil {
 		defer s.Close()
+		s.Remake(p.Key)
 		_, err = s.ReadAt(output, int64(p.Key.Index)<<20)
 	}
 	done(output, err)
@@ -141,6 +142,28 @@ func TestTheFirstDigestBlessesNoHiddenEditOfASavedSegment(t *testing.T) {
 	u.touch()
 	require.NoError(t, u.play(), "the file is put back")
 	require.True(t, u.hasDigest())
+}
+
+func TestALostSegmentWaitsForNoDigestAndIsHeldToItsHash(t *testing.T) {
+	u := newUndigested(t, 3)
+	remake := func() error {
+		title, err := u.title("film")
+		require.NoError(t, err)
+		_, err = encode.Segment(t.Context(), u.Watch(u.encoder), &title.Plan, media.Key{Title: "film", Index: 2}, encode.Pace{Width: 1})
+		return err
+	}
+	require.NoError(t, remake())
+	require.Equal(t, 2, u.encoder.parts, "only its own parts are made")
+	u.write(1)
+	require.ErrorIs(t, remake(), source.ErrChanged)
+	require.False(t, u.hasDigest())
+}
+
+func TestANewSegmentOfAnUndigestedTitleWaitsForNoOther(t *testing.T) {
+	const partsEach = 2
+	u := newUndigested(t, 3)
+	require.NoError(t, u.play())
+	known.Excess(t, u.encoder.parts/partsEach, 1, sampleSize+1)
 }
 
 func TestAViewerOfATouchedFileWaitsOnlyForASample(t *testing.T) {

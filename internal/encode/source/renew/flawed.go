@@ -2,7 +2,11 @@ package renew
 
 import (
 	"context"
+	"fmt"
+	"slices"
 	"strings"
+
+	"github.com/cespare/xxhash/v2"
 
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/media"
@@ -11,7 +15,8 @@ import (
 // A flaw is damage that a title plays on through, and that its import missed. It lasts as long as the revision.
 
 const (
-	// flawedPrefix and a revision's id name the setting that has its flaws, in words.
+	// flawedPrefix, a revision's id, a slash and a tag name the setting that has one flaw, in words. Each has its own, so
+	// that two nodes never overwrite each other. Earlier releases wrote them all in one, with no tag.
 	flawedPrefix = "flawed/"
 	// mostFlawBytes is the length past which no more are added.
 	mostFlawBytes = 400
@@ -19,8 +24,16 @@ const (
 
 // Flaws says what a revision's segments have met, if anything.
 func Flaws(l *ledger.Ledger, id media.TitleID) string {
-	flaws, _ := l.Setting(flawedPrefix + string(id))
-	return string(flaws)
+	var flaws []string
+	if untagged, found := l.Setting(flawedPrefix + string(id)); found {
+		flaws = append(flaws, string(untagged))
+	}
+	for _, s := range l.Settings(flawedPrefix + string(id) + "/") {
+		if !slices.Contains(flaws, string(s.Value)) {
+			flaws = append(flaws, string(s.Value))
+		}
+	}
+	return strings.Join(flaws, "; ")
 }
 
 // Flawed has a flaw recorded. It does not block.
@@ -36,11 +49,12 @@ func (r *Renewer) markFlawed(ctx context.Context, f Fault) {
 	}
 	var c ledger.Command
 	for _, s := range r.cfg.Ledger.Settings(flawedPrefix) {
-		if r.cfg.Ledger.Deleted(media.TitleID(strings.TrimPrefix(s.Name, flawedPrefix))) {
+		id, _, _ := strings.Cut(strings.TrimPrefix(s.Name, flawedPrefix), "/")
+		if r.cfg.Ledger.Deleted(media.TitleID(id)) {
 			c.Settings = append(c.Settings, ledger.Setting{Name: s.Name})
 		}
 	}
-	flaws = strings.TrimPrefix(flaws+"; "+f.Reason, "; ")
-	c.Settings = append(c.Settings, ledger.Setting{Name: flawedPrefix + string(f.Title), Value: []byte(flaws)})
+	tag := fmt.Sprintf("%03d-%x", len(flaws), xxhash.Sum64String(f.Reason)) // which keeps them in the order found
+	c.Settings = append(c.Settings, ledger.Setting{Name: flawedPrefix + string(f.Title) + "/" + tag, Value: []byte(f.Reason)})
 	_, _ = r.commit(ctx, c) // the node's log has it too
 }

@@ -34,6 +34,23 @@ func (w watched) Prepare(p encode.Part, done func([]byte, error)) encode.Task {
 	return &watchedTask{Task: task, r: w.r, key: p.Key}
 }
 
+// Join holds a lost segment to its hash, if its source could not be held to a digest.
+func (w watched) Join(plan *media.Plan, key media.Key, parts [][]byte) ([]byte, error) {
+	body, err := w.Encoder.Join(plan, key, parts)
+	if err != nil || !plan.Undigested() {
+		return body, err
+	}
+	record, recorded, err := w.r.cfg.Ledger.Record(key)
+	if recorded && record.Digest != media.Sum(body) {
+		err = notReproduced(key)
+		w.r.failed(key.Title, &key, err)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return body, nil
+}
+
 // failed breaks a title at once for a fault in its source's bytes, and has any other failure timed.
 func (r *Renewer) failed(id media.TitleID, segment *media.Key, err error) {
 	if errors.Is(err, encode.ErrSource) && !source.Gone(err) {

@@ -1,0 +1,71 @@
+package audit
+
+// A machine may have been faulty long before it is found out, and may have restarted since. So a member keeps the
+// names of its tracks in a file, one a line, until it has handed them in.
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/wick-cluster/wick/internal/media"
+	"github.com/wick-cluster/wick/internal/sleep"
+)
+
+// writeEvery bounds both the syncs that the file costs, and the work that a crash leaves out of it.
+const writeEvery = time.Second
+
+// note counts a track among those that the node has worked on. The caller holds the lock.
+func (a *Auditor) note(track media.TitleID) {
+	if _, known := a.tracks[track]; !known && a.Notebook != "" {
+		a.unwritten = append(a.unwritten, string(track))
+	}
+	a.tracks[track] = struct{}{}
+}
+
+func (a *Auditor) readNotebook() {
+	text, err := os.ReadFile(a.Notebook)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		a.Log.Warn("can't read which tracks this node worked on before it started", "error", err)
+	}
+	for name := range strings.FieldsSeq(string(text)) {
+		a.tracks[media.TitleID(name)] = struct{}{}
+	}
+}
+
+// keepNotebook writes until ctx ends, and once more then.
+func (a *Auditor) keepNotebook(ctx context.Context) {
+	for more := true; more; {
+		more = sleep.UntilTick(ctx, writeEvery)
+		if err := a.writeNotebook(); err != nil {
+			a.Log.Debug("can't note which tracks this node has worked on yet", "error", err)
+		}
+	}
+}
+
+func (a *Auditor) writeNotebook() error {
+	a.mu.Lock()
+	names, handedIn := a.unwritten, a.erred != "" && len(a.tracks) == 0
+	a.mu.Unlock()
+	if handedIn {
+		return os.RemoveAll(a.Notebook)
+	}
+	if len(names) == 0 {
+		return nil
+	}
+	file, err := os.OpenFile(a.Notebook, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+	if err != nil {
+		return err
+	}
+	_, err = file.WriteString("\n" + strings.Join(names, "\n")) // the line before may be torn
+	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
+		return err
+	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.unwritten = a.unwritten[len(names):]
+	return nil
+}
