@@ -33,6 +33,8 @@ const (
 	// maxFailing bounds the titles that are timed. Any other is noticed when it next fails.
 	maxFailing    = 4 * remembered
 	retriesAtOnce = 8
+	// encodesAtOnce is lower, since these run outside the slots and their limit on memory.
+	encodesAtOnce = 2
 )
 
 // A retry is work that failed.
@@ -191,6 +193,12 @@ func (r *Renewer) retryHere(ctx context.Context, work retry) error {
 	}
 	if work.Segment == nil || title.Plan.Undigested() { // to read that whole may rightly take long
 		return nil
+	}
+	select {
+	case r.retrying <- struct{}{}:
+		defer func() { <-r.retrying }()
+	case <-ctx.Done():
+		return errUntried
 	}
 	pace := encode.Pace{Width: 1, Priority: media.Prewarm}
 	if work.Hung {

@@ -54,14 +54,15 @@ type Renewer struct {
 	turns    chan struct{}      // of readings that viewers wait for
 	refuted  *lru.Cache[version, refutation]
 
-	failing failing
+	failing  failing
+	retrying chan struct{} // the turns of segments that failed
 }
 
 // New returns a Renewer, which can be given to a library at once.
 func New() *Renewer {
 	r := &Renewer{
 		faults: make(chan Fault, remembered), flaws: make(chan Fault, remembered),
-		turns:   make(chan struct{}, askedAtOnce),
+		turns: make(chan struct{}, askedAtOnce), retrying: make(chan struct{}, encodesAtOnce),
 		failing: failing{all: map[media.TitleID]*failure{}, notices: map[media.TitleID]string{}},
 	}
 	r.ctx, r.stop = context.WithCancel(context.Background())

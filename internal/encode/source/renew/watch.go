@@ -60,7 +60,7 @@ func (r *Renewer) failed(id media.TitleID, segment *media.Key, err error) {
 	r.failing.add(retry{Title: id, Segment: segment})
 }
 
-// Unread says that this node failed to read a track's source for something other than a segment.
+// Unread says that this node may be unable to read a track's source.
 func (r *Renewer) Unread(id media.TitleID) { r.failing.add(retry{Title: id}) }
 
 // watchedTask notices work that never fails because its viewers give up first.
@@ -85,12 +85,21 @@ func (t *watchedTask) SetPace(pace encode.Pace) {
 }
 
 func (t *watchedTask) Cancel() {
-	t.mu.Lock()
-	hung := !t.running.IsZero() && time.Since(t.running) >= hungAfter
-	t.mu.Unlock()
-	waiting := t.Progress().Waiting
+	progress, ran := t.Progress(), t.ranFor()
 	t.Task.Cancel()
-	if hung || waiting {
-		t.r.failing.add(retry{Title: t.key.Title, Segment: &t.key, Hung: !waiting})
+	switch {
+	case progress.Waiting:
+		t.r.Unread(t.key.Title)
+	case ran >= hungAfter: // work that keeps a core busy may only be dear, and can be tried in idle time
+		t.r.failing.add(retry{Title: t.key.Title, Segment: &t.key, Hung: progress.Work < ran/10})
 	}
+}
+
+func (t *watchedTask) ranFor() time.Duration {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.running.IsZero() {
+		return 0
+	}
+	return time.Since(t.running)
 }
