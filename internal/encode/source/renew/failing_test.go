@@ -97,6 +97,7 @@ func TestASourceIsJudgedByHowLongItFailsAndForWhom(t *testing.T) {
 		"segmentation fault": {encode: errors.New("signal: segmentation fault")},
 	} {
 		begin := func(t *testing.T, ill int) (*ailing, func() []Fault) {
+			t.Parallel()
 			nodes := threeMembers(t)
 			for _, n := range nodes[:ill] {
 				n.ailment.Store(&a)
