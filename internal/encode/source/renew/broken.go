@@ -47,6 +47,14 @@ type Fault struct {
 	Lasted bool `cbor:"4,keyasint,omitempty"`
 }
 
+// longestPause bounds the rest after a slow check. That of a fault which only lasted is slow because it waits, and costs little.
+func (f Fault) longestPause() time.Duration {
+	if f.Lasted {
+		return firstCheck
+	}
+	return longestWait
+}
+
 // Broken lists the faults that are not known to be mended, in order of title. It leaves out those of
 // tracks that no current revision lists.
 func Broken(l *ledger.Ledger) (faults []Fault) {
@@ -165,7 +173,7 @@ func (r *Renewer) watchBroken(ctx context.Context) {
 				r.check(ctx, f)
 				mu.Lock()
 				defer mu.Unlock()
-				v.due = time.Now().Add(min(time.Since(v.since)/4, lastCheck) + min(checkShare*time.Since(began), longestWait))
+				v.due = time.Now().Add(min(time.Since(v.since)/4, lastCheck) + min(checkShare*time.Since(began), f.longestPause()))
 				v.busy, busy = false, busy-1
 			})
 		}
