@@ -1,6 +1,6 @@
 package worker
 
-// A node that has no slots, or lacks a title's encoder, can't make a segment for its own viewers while the cluster can't
+// A node that lacks a title's encoder can't make a segment for its own viewers while the cluster can't
 // save. It asks another member, which makes the segment as if for a viewer of its own, and sends the bytes back.
 
 import (

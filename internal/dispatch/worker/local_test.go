@@ -75,12 +75,12 @@ func (timedTask) Progress() encode.Progress { return encode.Progress{} }
 func (t timedTask) Cancel()                 { t.Stop() }
 
 func (c *fullCluster) startWorker(t *testing.T) *Worker {
-	return c.startOn(t, peertest.InMemory(t, 1).Net(1), 4)
+	return c.startOn(t, peertest.InMemory(t, 1).Net(1))
 }
 
-func (c *fullCluster) startOn(t *testing.T, net *peer.Network, slots int) *Worker {
+func (c *fullCluster) startOn(t *testing.T, net *peer.Network) *Worker {
 	w := New(Config{
-		Slots: slots, Net: net, Consensus: c, Encoder: c, Copies: c, Audit: audit.New(audit.Config{}),
+		Slots: 4, Net: net, Consensus: c, Encoder: c, Copies: c, Audit: audit.New(audit.Config{}),
 		Log: slog.New(slog.DiscardHandler), Metrics: prometheus.NewRegistry(),
 	})
 	go w.Run(t.Context())
@@ -122,17 +122,15 @@ func TestALocalEncodeIsTriedAgainAfterACrash(t *testing.T) {
 }
 
 func TestAViewerPlaysOnThroughFullDisksAtANodeThatCanNotEncode(t *testing.T) {
-	for build, slots := range map[string]int{"another encoder": 4, media.StandInBuild: 0} {
-		synctest.Test(t, func(t *testing.T) {
-			peers, unable := peertest.InMemory(t, 3), &fullCluster{build: build}
-			asked := unable.startOn(t, peers.Net(1), slots)
-			unable.startOn(t, peers.Net(2), slots)
-			new(fullCluster).startOn(t, peers.Net(3), 4)
+	synctest.Test(t, func(t *testing.T) {
+		peers, unable := peertest.InMemory(t, 3), &fullCluster{build: "another encoder"}
+		asked := unable.startOn(t, peers.Net(1))
+		unable.startOn(t, peers.Net(2))
+		new(fullCluster).startOn(t, peers.Net(3))
 
-			made := asked.MakeLocally(t.Context(), &plan, segment, media.Playback)
-			time.Sleep(2 * partTakes)
-			require.Len(t, made, 1, "%d slots with %s", slots, build)
-			require.Equal(t, segmentsBytes, string(<-made))
-		})
-	}
+		made := asked.MakeLocally(t.Context(), &plan, segment, media.Playback)
+		time.Sleep(2 * partTakes)
+		require.Len(t, made, 1)
+		require.Equal(t, segmentsBytes, string(<-made))
+	})
 }
