@@ -16,3 +16,16 @@ Release 0.3 and commit abfb8fa ran in turn, three times each, on an idle machine
 So the fixes cost about 8% of CPU, and the run, with its cluster's start, takes 0.6 s more. The worse p90 was not traced. Two earlier sets of three runs, with fewer of the fixes, cost about 6%. In one of them the slowest cold start took 354 ms against 306, in two runs of three.
 
 Real video, imports and 200 nodes were not timed.
+
+## The fixes since f6e34e0
+That commit and 711b1336 ran in turn, three times each, with the same command and kind of machine.
+
+| | f6e34e0 | with the fixes |
+|---|---|---|
+| cold start, p50 | 250 to 251 ms | 253 ms |
+| cold start, slowest | 313 to 319 ms | 315 to 318 ms |
+| warm start, slowest | 9 to 15 ms | 7 to 12 ms |
+| a start's commit, p50 | 2 ms | 3 ms |
+| CPU of the whole run | 176, 177 and 184 s | 187, 191 and 202 s |
+
+Nobody was refused or stalled. The fixes cost about 8% of CPU, which was not traced. The slower commit fits the log's second sync, and will be slower still on a disk whose syncs are. Real video was not timed.

@@ -172,7 +172,7 @@ func (h *Handler) keepAnswer(r *http.Request, k *keyedRequest, held *heldAnswer)
 		return
 	}
 	// The request itself may have revoked its token.
-	ctx, cancel := context.WithTimeout(commit.Provided(context.WithoutCancel(r.Context()), nil), barrierTimeout)
+	ctx, cancel := context.WithTimeout(commit.Provided(context.WithoutCancel(r.Context()), nil), commitTimeout)
 	defer cancel()
 	if err == nil {
 		_, err = h.Commit.Commit(ctx, ledger.Command{Once: k.derive("answer"), Answer: sealed})

@@ -16,6 +16,7 @@ import (
 
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/operate/api"
+	"github.com/wick-cluster/wick/internal/sleep"
 )
 
 // sendWith sends a request with headers, which are given as names and values in turn.
@@ -216,4 +217,25 @@ func TestARequestThatOverlapsAnotherWithItsKeyIsRefusedOnlyIfItChangedNothing(t 
 	for id, status := range statuses {
 		require.Equal(t, status == http.StatusOK, f.mustTitle(t, id).Name == "New", "%s got %d", id, status)
 	}
+}
+
+// electsBeforeItAnswers has no coordinator for ten seconds, just when an answer is to be kept.
+type electsBeforeItAnswers struct{ Committer }
+
+func (e electsBeforeItAnswers) Commit(ctx context.Context, cmd ledger.Command) (*ledger.Result, error) {
+	if keepsAnAnswer(cmd) && !sleep.For(ctx, 10*time.Second) {
+		return nil, ctx.Err()
+	}
+	return e.Committer.Commit(ctx, cmd)
+}
+
+func TestASuccessIsRememberedThoughAnElectionFollowsItsChange(t *testing.T) {
+	f := newFollower(t)
+	f.handler.Commit = electsBeforeItAnswers{f}
+	synctest.Test(t, func(t *testing.T) {
+		first := f.sendWith(t, "POST /tokens/cms", "", api.IdempotencyHeader, "one")
+		repeat := f.sendWith(t, "POST /tokens/cms", "", api.IdempotencyHeader, "one")
+		require.Contains(t, first.Body.String(), `"token"`)
+		require.Equal(t, first.Body.String(), repeat.Body.String())
+	})
 }
