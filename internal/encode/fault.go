@@ -8,3 +8,11 @@ func Fault(format string, args ...any) error { return fault{fmt.Errorf(format, a
 type fault struct{ error }
 
 func (f fault) Unwrap() []error { return []error{f.error, ErrSource} }
+
+// Unmet is a Fault of a sound file, which can't be given what an import's options ask for.
+type Unmet struct{ error }
+
+// UnmetFault is Fault for such a file.
+func UnmetFault(format string, args ...any) error { return Unmet{Fault(format, args...)} }
+
+func (u Unmet) Unwrap() error { return u.error }

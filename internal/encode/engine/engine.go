@@ -50,6 +50,7 @@ var names = []struct {
 	{5, []func(io.Writer) error{decoders.NamedTest, video.ScalerTest}},
 	{6, []func(io.Writer) error{video.QuickTest}},
 	{7, nil},
+	{8, nil},
 }
 
 // Builds names this program with the libraries that it has loaded, once for each row of names:
@@ -93,6 +94,7 @@ func Serve(conn *wire.Conn) error {
 		}
 		if err != nil {
 			result = wire.Result{Error: err.Error(), Fault: errors.Is(err, encode.ErrSource) || errors.Is(err, libav.ErrMemory)}
+			_, result.Unmet = errors.AsType[encode.Unmet](err)
 		}
 		if err := conn.Send(wire.Message{Done: &result}); err != nil {
 			return err

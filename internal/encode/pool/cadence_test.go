@@ -177,6 +177,14 @@ func TestAShortSceneOfUnmarkedVideoIsFoundInALongTitleByItsBytes(t *testing.T) {
 func TestAShortSceneOfUnmarkedVideoIsFoundAmongHeavierScenes(t *testing.T) {
 	t.Parallel()
 	plan := probeAllRungs(t, newEncoder(t), longWithUnmarkedVideo(t, ",noise=alls=30:allf=t"))
+	assert.InDelta(t, 50, plan.FrameRate(), 0)
+}
+
+func TestAShortSceneOfUnmarkedVideoIsFoundThoughNoBytesBetrayIt(t *testing.T) {
+	t.Parallel()
+	onlyKeyframes := filepath.Join(t.TempDir(), "a.ts")
+	videotest.FFmpeg(t, "-i", longWithUnmarkedVideo(t, ""), "-vf", "tpad=start_duration=60", "-q:v", "2", "-g", "1", onlyKeyframes)
+	plan := probe(t, newEncoder(t), onlyKeyframes)
 	known.Bug(t, "between 50 and 25", func(t require.TestingT) { assert.InDelta(t, 50, plan.FrameRate(), 0) })
 }
 

@@ -17,7 +17,7 @@ import (
 )
 
 // attachDubs adds the tracks of a film's companion files of audio to its plan, and names those that it leaves out.
-// A fault that may pass fails the import.
+// A fault that may pass fails the import, and so does a sound file that can't meet the film's options.
 func (e *Encoder) attachDubs(ctx context.Context, group *child.Group, film *media.Plan, files []recipe.Sidecar) (notes []string, _ error) {
 	wasMute := recipe.LacksProgramme(film)
 	var names []media.Track
@@ -32,7 +32,9 @@ func (e *Encoder) attachDubs(ctx context.Context, group *child.Group, film *medi
 		}
 		location := source.Beside(film.Source.Location, file.Name)
 		dub, said, err := e.probeAddition(ctx, group, location, wire.Addition{Film: film, File: file, MustFit: true})
-		if err != nil && !errors.Is(err, encode.ErrSource) {
+		_, isUnmet := errors.AsType[encode.Unmet](err)
+		isBadFile := errors.Is(err, encode.ErrSource) && !isUnmet
+		if err != nil && !isBadFile {
 			return nil, fmt.Errorf("the audio file %s: %w", file, err)
 		}
 		if err == nil {

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/wick-cluster/wick/internal/encode"
 	"github.com/wick-cluster/wick/internal/encode/videotest"
 	"github.com/wick-cluster/wick/internal/media"
 )
@@ -27,8 +28,7 @@ func TestADubStartsWithTheFirstPictureOfAMasterWhoseAudioLeads(t *testing.T) {
 	itsOwnAudio := filepath.Join(t.TempDir(), "own.wav") // which has the lead too, as its length shows
 	videotest.FFmpeg(t, "-v", "fatal", "-i", master, "-vn", itsOwnAudio)
 	remade, _ := added(t, e, film, itsOwnAudio)
-	const halfAFrame = 0.02 // a WAV does not say how far into the recording its first sample lay
-	assert.InDelta(t, beepOf(film), beepOf(remade), halfAFrame)
+	assert.InDelta(t, beepOf(film), beepOf(remade), 0.005)
 	for _, file := range []string{videotest.Make(t, "dub.wav", "", audio(48_000, 3)), master} {
 		dub, _ := added(t, e, film, file)
 		assert.InDelta(t, beepOf(film), beepOf(dub), 0.005, file)
@@ -52,6 +52,8 @@ func TestTheDefaultAudioIsTheProgrammeWhereverThatLies(t *testing.T) {
 		"a described master":     {own: audio(48_000, 1), title: "English(AD)", dubs: []string{"Film.en.wav"}, want: "Film.en.wav"},
 		"AD in a film's name":    {own: audio(48_000, 1), title: "Dracula.AD.1972", dubs: []string{"Film.fr.wav"}, want: "Film.mkv"},
 		"a name in capitals":     {own: audio(48_000, 1), title: "AD.ASTRA", dubs: []string{"Film.fr.wav"}, want: "Film.mkv"},
+		"AD among capitals":      {own: audio(48_000, 1), title: "ENGLISH.AD.STEREO", dubs: []string{"Film.en.wav"}, want: "Film.en.wav"},
+		"AD before a language":   {own: audio(48_000, 1), title: "AD.ENGLISH", dubs: []string{"Film.en.wav"}, want: "Film.en.wav"},
 		"no description":         {own: audio(48_000, 1), title: "English(non-AD)", dubs: []string{"Film.fr.wav"}, want: "Film.mkv"},
 		"a master with the same": {own: audio(48_000, 1), dubs: []string{"Film.en.wav"}, want: "Film.mkv"},
 	} {
@@ -96,4 +98,25 @@ func TestTheAdviceForADubInFilmOrderWorks(t *testing.T) {
 	videotest.FFmpeg(t, "-i", dub, "-af", advice[1], labelled)
 	plan, _ := added(t, e, film, labelled)
 	assert.Len(t, plan.Tracks(), 2, "stereo and 5.1")
+}
+
+func TestADubThatIsCutToLeadingAudioWhichEndsEarlyIsInStep(t *testing.T) {
+	t.Parallel()
+	e, master, copied := newEncoder(t), filepath.Join(t.TempDir(), "a.mkv"), filepath.Join(t.TempDir(), "a.mka")
+	videotest.FFmpeg(t, "-itsoffset", "1", "-i", muteFilm(t, 4), "-f", "lavfi", "-i", audio(48_000, 4.6), "-c:v", "copy", "-c:a", "flac", master)
+	videotest.FFmpeg(t, "-i", master, "-vn", "-c", "copy", copied)
+	film := probe(t, e, master)
+	dub, _ := added(t, e, film, copied)
+	assert.True(t, slices.Equal(hear(t, e, film, 0)[0].Audio, hear(t, e, dub, 0)[0].Audio))
+}
+
+func TestALoudnessThatADubCanNotMeetRefusesTheImport(t *testing.T) {
+	t.Parallel()
+	const clicks = "aevalsrc='0.9*exp(-200*mod(t,0.5))*(2*random(0)-1)':s=48000:d=4"
+	film, options := muteFilm(t, 4), lowestRung
+	require.NoError(t, os.Rename(videotest.Make(t, "a.wav", "", clicks), filepath.Join(filepath.Dir(film), "Film.fr.wav")))
+	options.Preparation.Loudness = -5
+	_, _, err := newEncoder(t).ProbeWith(t.Context(), film, options)
+	require.ErrorIs(t, err, encode.ErrSource)
+	assert.Regexp(t, `fr\.wav.*ask for`, err.Error())
 }

@@ -157,6 +157,8 @@ func (p *process) do(group *child.Group, s *source.Source, job *wire.Job) (resul
 		return nil, encode.Fault("%w", err)
 	case err != nil:
 		return nil, err
+	case result.Unmet:
+		return nil, encode.UnmetFault("%s", result.Error)
 	case result.Fault:
 		return nil, encode.Fault("%s", result.Error)
 	case result.Error != "":

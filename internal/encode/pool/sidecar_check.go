@@ -90,7 +90,7 @@ type sidecarTrack struct {
 
 // shiftsAlike reports whether the recipes of two tracks would find the same start in one file.
 func (t sidecarTrack) shiftsAlike(other sidecarTrack) bool {
-	if t.rules.Cues == other.rules.Cues {
+	if min(t.rules.Cues, recipe.WholeCues) == min(other.rules.Cues, recipe.WholeCues) { // no later one has changed that
 		return true
 	}
 	return t.rules.Cues >= recipe.ComposedCues && t.Sum == other.Sum && !t.forced

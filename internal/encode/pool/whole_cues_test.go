@@ -14,7 +14,6 @@ import (
 	"github.com/wick-cluster/wick/internal/encode"
 	"github.com/wick-cluster/wick/internal/encode/recipe"
 	"github.com/wick-cluster/wick/internal/encode/videotest"
-	"github.com/wick-cluster/wick/internal/known"
 	"github.com/wick-cluster/wick/internal/media"
 )
 
@@ -57,10 +56,17 @@ func TestASidecarLosesNoTextInSilence(t *testing.T) {
 func TestAPaintedRowKeepsARightHalfThatCameFirst(t *testing.T) {
 	t.Parallel()
 	e := newEncoder(t)
-	plan := probe(t, e, beside(t, map[string]string{".scc": sccHeader + "00:00:01;00\t9429 947a ceef ae80 9470 d9e5 73ae"}))
-	shown := strings.Join(cues(t, e, plan, 0), "")
-	require.Contains(t, shown, "Yes.")
-	known.Bug(t, `Yes\..* does not contain`, func(t require.TestingT) { require.Contains(t, shown, "Yes. No.") })
+	for _, codes := range []string{"9429 947a ceef ae80 9470 d9e5 73ae", "9429 947a ceef ae80 9429 9470 d9e5 73ae", "9429 9470 d9e5 73ae 9429 947a ceef ae80"} {
+		plan := probe(t, e, beside(t, map[string]string{".scc": sccHeader + "00:00:01;00\t" + codes}))
+		assert.Contains(t, strings.Join(cues(t, e, plan, 0), ""), "Yes. No.", codes)
+	}
+}
+
+func TestASyncOfSAMIMayCloseItself(t *testing.T) {
+	t.Parallel()
+	e := newEncoder(t)
+	plan := probe(t, e, beside(t, map[string]string{".smi": "<SAMI><BODY><SYNC Start=500><P>One<SYNC Start=1000/><P>Two<SYNC Start=2000/><P>&nbsp;"}))
+	assert.Contains(t, strings.Join(cues(t, e, plan, 0), ""), "00:00:01.000 --> 00:00:02.000\nTwo")
 }
 
 func slowFilm(t *testing.T, seconds int) string {

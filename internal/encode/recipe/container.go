@@ -20,6 +20,8 @@ type Container struct {
 	Headers []Header `cbor:"7,keyasint,omitempty"`
 	// Counted, if set, is the time between pictures, whose own times are then passed over.
 	Counted time.Duration `cbor:"8,keyasint,omitempty"`
+	// CountsFields says that a counted picture lasts half as long again if it repeats a field.
+	CountsFields bool `cbor:"80,keyasint,omitempty"`
 	// Pauses are the times since Start that the count passes over.
 	Pauses []TimeRange `cbor:"60,keyasint,omitempty"`
 	// Repeated says that a release up to 0.4 only sampled the film, and that each keyframe it saw had parameter sets.

@@ -50,3 +50,12 @@ func OptionsOf(plan *media.Plan) Options {
 	}
 	return r.Options
 }
+
+// AudioLead is for how long a film's whole master plays its own audio before its first picture. A dub starts after that.
+func AudioLead(film *media.Plan) time.Duration {
+	r, err := Of(film)
+	if err != nil { // it is of release 0.1, and takes no dubs
+		return 0
+	}
+	return r.Master.Skipped - r.SinceFirstPicture()
+}

@@ -21,6 +21,7 @@ var rules = [Version + 1]Rules{
 	5: {Decoding: Wary, Scaler: OwnScaler, Cues: ComposedCues, Ending: Flush, Declared: true},
 	6: {Decoding: Wary, Scaler: OwnScaler, Cues: ComposedCues, Ending: Flush, Declared: true},
 	7: {Decoding: Wary, Scaler: OwnScaler, Cues: WholeCues, Ending: Flush, Declared: true, KeepsMatrices: true},
+	8: {Decoding: Wary, Scaler: OwnScaler, Cues: PaintedCues, Ending: Flush, Declared: true, KeepsMatrices: true},
 }
 
 // Rules gives those of the recipe's version.
@@ -60,6 +61,9 @@ const (
 	// WholeCues is as ComposedCues, but loses no text to brackets in SubViewer, a stray tag in TTML, or a shared row or
 	// a long-set mode in captions. It names each line with a bad time, and shifts a forced file as it does any other.
 	WholeCues
+	// PaintedCues is as WholeCues, but keeps the right of a row of captions whose left is painted later, and reads
+	// SAMI's <SYNC Start=5000/>.
+	PaintedCues
 )
 
 // Ending says how long the last frame of audio lasts.

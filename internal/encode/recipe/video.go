@@ -45,6 +45,8 @@ type Video struct {
 
 	// Decoder names the one to use, where libavcodec's usual one would give wrong pictures.
 	Decoder string `cbor:"30,keyasint,omitempty"`
+	// OldX264 is the build of x264 whose mistakes the decoder must allow for. Only the stream's first picture names it.
+	OldX264 int `cbor:"80,keyasint,omitempty"`
 	// Format is FFmpeg's name for the samples, where the stream does not tell its decoder what they are.
 	Format string `cbor:"34,keyasint,omitempty"`
 	// Fields says whether the decoder gives single fields, which must be woven into pictures.

@@ -120,7 +120,8 @@ type Range struct {
 // Result ends a job.
 type Result struct {
 	Error string `cbor:"1,keyasint,omitempty"`
-	Fault bool   `cbor:"2,keyasint,omitempty"` // the error lies in the source
+	Fault bool   `cbor:"2,keyasint,omitempty"`  // the error lies in the source
+	Unmet bool   `cbor:"80,keyasint,omitempty"` // it is an encode.Unmet too
 
 	Outputs []Output `cbor:"3,keyasint,omitempty"` // one for each goal
 	// KeepsDecoder says that the next segment would need no lead-in in this process. Older encoders don't say.

@@ -289,8 +289,14 @@ func namesChannel(word string) bool {
 	return places.MatchString(word)
 }
 
+// countedLanguage is a name such as "Language B", whose letter or number counts languages, and not channels.
+var countedLanguage = regexp.MustCompile(`(?i)\b(language|lang|interpreter|translation)[ ._-]([a-z]|\d\d?)($|[ _-])`)
+
 // mixName gives a title's words, but for numbers and the names of channels.
 func mixName(title string) string {
+	if language := countedLanguage.FindString(title); language != "" {
+		return strings.ToLower(strings.TrimRight(language, " _-"))
+	}
 	title = label.Partial.ReplaceAllString(title, " aside ") // the letters of M&E are no numbers
 	words := strings.FieldsFunc(strings.ToLower(title), func(c rune) bool { return !unicode.IsLetter(c) })
 	return strings.Join(slices.DeleteFunc(words, namesChannel), " ")

@@ -47,7 +47,7 @@ func SetLoudness(source demux.Source, plan *media.Plan, r *recipe.Recipe, target
 		case original+maxDecibels < target:
 			note += fmt.Sprintf(" It misses the target, since no track gains more than %d dB.", maxDecibels)
 		default:
-			return nil, encode.Fault("its audio of %d channels can't have a loudness of %g LUFS without clipping: ask for %g or less",
+			return nil, encode.UnmetFault("its audio of %d channels can't have a loudness of %g LUFS without clipping: ask for %g or less",
 				track.Channels(), target, math.Floor(reached))
 		}
 		notes = append(notes, note)

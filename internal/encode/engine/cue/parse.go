@@ -72,7 +72,18 @@ func IsTTML(text string) bool { return strings.HasSuffix(rootOf(text), "tt") }
 
 // Parse reads a file of SRT, WebVTT, ASS, SSA, SAMI or TTML. Its content says which. A file of any other
 // kind has no tracks.
-func Parse(text string) ([]Track, error) { return parse(text, true) }
+func Parse(text string) ([]Track, error) {
+	if rootOf(text) == "sami" {
+		text = selfClosing.ReplaceAllString(text, "$1>")
+	}
+	return Parse7(text)
+}
+
+// selfClosing is a tag such as <SYNC Start=5000/>, whose slash HTML takes for a part of the value.
+var selfClosing = regexp.MustCompile(`(?i)(<(?:sync|p)\s[^<>]*)/>`)
+
+// Parse7 is Parse for recipe 7, which can't read such a tag.
+func Parse7(text string) ([]Track, error) { return parse(text, true) }
 
 // Parse6 is Parse for recipes up to 6, which take some mistyped times for 0, or for text.
 func Parse6(text string) ([]Track, error) { return parse(text, false) }

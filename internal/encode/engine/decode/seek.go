@@ -182,6 +182,9 @@ func (r *Decoder) startDecoder(stream int) error {
 	if r.codec == "h264" { // or it loses the last pictures of a stream that it entered at an open GOP
 		options["flags2"] = "+showall"
 	}
+	if r.p.OldX264 != 0 {
+		options["x264_build"] = strconv.Itoa(r.p.OldX264)
+	}
 	if r.p.Unfiltered {
 		options["skip_loop_filter"] = "noref"
 	}

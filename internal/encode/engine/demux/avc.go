@@ -5,7 +5,9 @@ package demux
 import (
 	"bytes"
 	"encoding/binary"
+	"regexp"
 	"slices"
+	"strconv"
 
 	"github.com/wick-cluster/wick/internal/encode/engine/libav"
 )
@@ -33,6 +35,8 @@ type AVC struct {
 	MostSlices                            int // in any one picture
 	// Irregular says that some packet is damaged, hidden by an edit list, untimed, or not exactly one picture.
 	Irregular bool
+	// x264Builds has each different build of x264 that a keyframe names, up to two.
+	x264Builds [][]byte
 }
 
 // noteAVC reads a packet of H.264, and reports whether it is an IDR picture. An index can't tell that: containers
@@ -54,6 +58,9 @@ func (t *Track) noteAVC(in *libav.Input, p *libav.Packet) (isIDR bool, size int3
 	pictures, sliceCount := 0, 0
 	for _, unit := range units {
 		if !isAVCSlice(unit) {
+			if p.Key {
+				avc.noteX264(unit)
+			}
 			continue
 		}
 		const lengthBytes = 4
@@ -70,6 +77,27 @@ func (t *Track) noteAVC(in *libav.Input, p *libav.Packet) (isIDR bool, size int3
 	}
 	avc.MostSlices = max(avc.MostSlices, sliceCount)
 	return isIDR, size
+}
+
+var x264Signature = regexp.MustCompile(`x264 - core (\d{1,4})`)
+
+func (avc *AVC) noteX264(unit []byte) {
+	if found := x264Signature.FindSubmatch(unit); found != nil {
+		avc.x264Builds = addSet(avc.x264Builds, found[1])
+	}
+}
+
+// OldX264 is the build of x264 that made the whole stream, if that build departs from the standard, and otherwise 0.
+func (avc *AVC) OldX264() int {
+	const firstSound = 151
+	if len(avc.x264Builds) != 1 || len(avc.SPS) != 1 {
+		return 0
+	}
+	build, _ := strconv.Atoi(string(avc.x264Builds[0])) // it is a few digits
+	if build >= firstSound {
+		return 0
+	}
+	return build
 }
 
 func isAVCSlice(unit []byte) bool { return avcKind(unit) == avcSlice || avcKind(unit) == avcIDR }

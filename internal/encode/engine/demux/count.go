@@ -26,9 +26,13 @@ func (s *Scan) count() {
 		// libavformat may also give the rate of the fields.
 		var fits []timing
 		for _, step := range []time.Duration{step, step * 5 / 4, step * 2, step * 5 / 2} {
-			if fit, ok := t.fitCount(step); ok {
+			if fit, ok := t.fitCount(timing{step: step}); ok {
 				fits = append(fits, fit)
 			}
+		}
+		const field = 1001 * time.Second / 60_000
+		if fit, ok := t.fitCount(timing{step: 2 * field, byFields: true}); ok {
+			fits = append(fits, fit)
 		}
 		if len(fits) > 0 {
 			s.timeByCount(slices.MinFunc(fits, func(a, b timing) int { return len(a.pauses) - len(b.pauses) }))
@@ -54,10 +58,12 @@ func (t *Track) isMPEG() bool { return t.Codec == "mpeg1video" || t.Codec == "mp
 // so it is ahead of the file's times by the decoder's delay.
 func (s *Scan) timeByCount(fit timing) {
 	t := s.Video
-	due := fit.start - fit.step
+	var due, next time.Duration
+	var fields fieldCounter
 	var keys []recipe.Keyframe
 	for n, p := range t.Pictures {
-		due = fit.start + pastPause(due+fit.step-fit.start, fit.pauses)
+		due = fit.start + pastPause(next, fit.pauses)
+		next = due - fit.start + fit.after(&fields, p.showing)
 		if p.Key && max(p.PTS, p.DTS) != libav.Never {
 			keys = append(keys, recipe.Keyframe{At: due, Position: t.Keys[len(keys)].Position})
 		}
@@ -67,6 +73,7 @@ func (s *Scan) timeByCount(fit timing) {
 	t.Keys = slices.CompactFunc(keys, func(a, b recipe.Keyframe) bool { return a.Position == b.Position })
 	t.Start, t.latest, t.End = fit.start, due, due+fit.step
 	s.Container.Counted, s.Container.Pauses, s.Container.MidPictureStart = fit.step, fit.pauses, nil
+	s.Container.CountsFields = fit.byFields
 }
 
 // fillTimes has each picture without a time follow the one before it.
@@ -86,12 +93,13 @@ type counter struct {
 	from    time.Duration // the time since the start, of the next packet if it is running, and else of about the mark
 	mark    int64         // the position at which it starts to run
 	reached int64
+	fields  fieldCounter
 	retimed int // the pictures since the start of the file that have been counted back
 }
 
 // count gives a picture its time. It reports false for one that lies before the keyframe of the mark.
 func (f *File) count(p *libav.Packet) bool {
-	c, step := &f.counter, f.container.Counted
+	c, fit := &f.counter, timing{step: f.container.Counted, byFields: f.container.CountsFields}
 	c.reached = max(c.reached, p.Position)
 	atIndexedKeyframe := p.Key && c.reached >= c.mark
 	mayBegin := c.opening || atIndexedKeyframe
@@ -99,8 +107,12 @@ func (f *File) count(p *libav.Packet) bool {
 		c.running = true
 	}
 	p.PTS, p.DTS = libav.Never, libav.Never
+	step, precedesCount := fit.step, c.opening && !c.running
+	if fit.byFields && !precedesCount {
+		step = fit.after(&c.fields, showingOf("mpeg2video", p.Data()))
+	}
 	if c.running {
-		at := pastPause(c.from.Round(step), f.container.Pauses)
+		at := pastPause(c.from.Round(fit.unit()), f.container.Pauses)
 		p.DTS, c.from = f.container.Start+at, at+step
 	}
 	return c.running

@@ -19,25 +19,46 @@ import (
 type timing struct {
 	start, step time.Duration
 	pauses      []recipe.TimeRange // since the start
+	byFields    bool               // see recipe.Container.CountsFields
 }
 
-// sighting is the origin that the nth picture's time implies.
+// unit divides every time of the count.
+func (t timing) unit() time.Duration {
+	if t.byFields {
+		return t.step / 2
+	}
+	return t.step
+}
+
+// after is the time from a picture to the next.
+func (t timing) after(fields *fieldCounter, s showing) time.Duration {
+	if t.byFields {
+		return time.Duration(fields.after(s)) * t.unit()
+	}
+	return t.step
+}
+
+// sighting is the origin that a picture's time implies.
 type sighting struct {
-	n      int
-	origin time.Duration
+	counted time.Duration // up to that picture
+	origin  time.Duration
 }
 
 // fitCount finds when the first picture is shown and where the pauses are, if most pictures are a step apart.
-func (t *Track) fitCount(step time.Duration) (_ timing, ok bool) {
+func (t *Track) fitCount(fit timing) (_ timing, ok bool) {
 	// Where the step is wrong, the origin creeps, which looks like a pause every few pictures.
 	const fewestBetweenPauses = 16
 	var all []sighting
-	var delay time.Duration
-	for n, p := range t.Pictures {
+	var delay, next time.Duration
+	var fields fieldCounter
+	step := fit.step
+	for _, p := range t.Pictures {
+		counted := next
+		next += fit.after(&fields, p.showing)
 		if p.DTS == libav.Never {
 			continue
 		}
-		all = append(all, sighting{n, p.DTS - time.Duration(n)*step})
+		all = append(all, sighting{counted, p.DTS - counted})
 		if p.PTS > p.DTS {
 			delay = step // a decoder of MPEG holds back one picture, if any
 		}
@@ -57,14 +78,14 @@ func (t *Track) fitCount(step time.Duration) (_ timing, ok bool) {
 	}
 
 	first := usualOrigin(ranges[0])
-	fit := timing{start: first + delay, step: step}
+	fit.start = first + delay
 	var paused time.Duration
 	for _, stretch := range ranges[1:] {
 		length := (usualOrigin(stretch) - first).Round(step) - paused
 		if length == 0 {
 			continue
 		}
-		from := time.Duration(stretch[0].n)*step + paused
+		from := stretch[0].counted + paused
 		tooSoon := len(fit.pauses) > 0 && from < fit.pauses[len(fit.pauses)-1].To+fewestBetweenPauses*step
 		if length < 0 || tooSoon {
 			return timing{}, false

@@ -91,6 +91,7 @@ type Picture struct {
 	IDR      bool // in H.264, nothing after it refers to anything before it
 	// Disposable says that no other picture needs it.
 	Disposable bool
+	showing    showing
 	SliceBytes int32 // in H.264, its size without filler and other asides
 }
 
@@ -232,7 +233,7 @@ func (s *Scan) add(in *libav.Input, t *Track, p *libav.Packet) {
 	s.taken, s.reached = s.taken+size, max(s.reached, p.Position+size)
 	// What comes before a stream's first time is only the end of a picture, where the file was cut.
 	if s.format == program && t.Kind == libav.Video && p.Time() == libav.Never && t.Packets > 0 {
-		t.Pictures = append(t.Pictures, Picture{PTS: libav.Never, DTS: libav.Never, Size: int(size), Key: p.Key})
+		t.Pictures = append(t.Pictures, Picture{PTS: libav.Never, DTS: libav.Never, Size: int(size), Key: p.Key, showing: showingOf(t.Codec, p.Data())})
 	}
 	if p.Time() == libav.Never || p.Hidden {
 		return
@@ -280,7 +281,7 @@ func (s *Scan) add(in *libav.Input, t *Track, p *libav.Packet) {
 	if s.format == program && t.guessed == len(t.Pictures) && timeIsGuessed {
 		t.guessed++
 	}
-	t.Pictures = append(t.Pictures, Picture{p.PTS, p.DTS, len(p.Data()), p.Key, isIDR, Disposable(t.Codec, p.Data()), sliceBytes})
+	t.Pictures = append(t.Pictures, Picture{p.PTS, p.DTS, len(p.Data()), p.Key, isIDR, Disposable(t.Codec, p.Data()), showingOf(t.Codec, p.Data()), sliceBytes})
 	if t.lastKey != libav.Never {
 		t.GOP = max(t.GOP, at-t.lastKey)
 	}

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"fmt"
 	"regexp"
+	"slices"
 	"strings"
 	"unicode"
 
@@ -49,8 +50,11 @@ func Language(text string) string {
 var (
 	commentary  = regexp.MustCompile(`(?i)\b(commentary|commentaires?|(audio)?kommentar|comentarios?)\b`)
 	description = regexp.MustCompile(`(?i)\b(audio[ -]?des[ck]ri\w+|descriptive|described|(?-i:AD|DVS))\b`)
-	// otherAD is a year, a denial, or a word of a name in capitals.
-	otherAD   = regexp.MustCompile(`\d\d AD\b|\bAD[ .]\d\d|\b(?i:no|non|without)[ -]AD\b|\bAD[ .][A-Z]{4,}`)
+	// otherAD is a year or a denial.
+	otherAD = regexp.MustCompile(`\d\d AD\b|\bAD[ .]\d\d|\b(?i:no|non|without)[ -]AD\b`)
+	// capitalAD may be a word of a name, as in AD ASTRA, unless a word beside it is a language or an audioWord.
+	capitalAD = regexp.MustCompile(`(?:\b([A-Za-z]{3,})[ .])?\bAD[ .]([A-Z]{4,})`)
+	audioWord = regexp.MustCompile(`(?i)^(mono|stereo|surround|atmos|dolby|audio|track|mix|mixed|version|narration|narrated|flac|opus)$`)
 	captions  = regexp.MustCompile(`(?i)\b(sdh|cc|hearing[ -]impaired)\b`)
 	forced    = regexp.MustCompile(`(?i)\bforced\b`)
 	notForced = regexp.MustCompile(`(?i)\b(non|not)[ -]forced\b`)
@@ -72,7 +76,7 @@ func Complete(t *media.Track, kind media.Kind, code, title string) {
 	case t.Role != media.Main:
 	case commentary.MatchString(title):
 		t.Role = media.Commentary
-	case kind == media.Audio && description.MatchString(otherAD.ReplaceAllString(title, "")):
+	case kind == media.Audio && namesDescription(title):
 		t.Role = media.Description
 	case kind == media.Subtitles && captions.MatchString(title):
 		t.Role = media.Captions
@@ -92,6 +96,15 @@ func Complete(t *media.Track, kind media.Kind, code, title string) {
 		remark = " (" + remark + ")"
 	}
 	t.Name += remark
+}
+
+func namesDescription(title string) bool {
+	isOfAudio := func(word string) bool { return audioWord.MatchString(word) || Named("."+word).Language != "" }
+	title = otherAD.ReplaceAllString(title, "")
+	if words := capitalAD.FindStringSubmatch(title); words != nil && !slices.ContainsFunc(words[1:], isOfAudio) {
+		title = strings.Replace(title, words[0], words[1], 1)
+	}
+	return description.MatchString(title)
 }
 
 // clean makes a title one short line.

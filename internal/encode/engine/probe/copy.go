@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/wick-cluster/wick/internal/encode/engine/colour"
+	"github.com/wick-cluster/wick/internal/encode/engine/decode"
 	"github.com/wick-cluster/wick/internal/encode/engine/demux"
 	"github.com/wick-cluster/wick/internal/encode/engine/libav"
 	"github.com/wick-cluster/wick/internal/encode/engine/remux"
@@ -123,4 +124,35 @@ func checkAligned(pictures []demux.Picture, plan *media.Plan, r *recipe.Recipe) 
 // between a picture and the B-frames that are shown before it.
 func picturesOf(pictures []demux.Picture, span media.Span) []demux.Picture {
 	return pictures[span.First:min(len(pictures), int(span.First+span.Count))]
+}
+
+// A copied rung passes damage on to players, some of which stop at it, where an encoded one has it concealed. Only a
+// decode finds damage inside a picture. These bound that, in pixels, so that a long film keeps to an import's time limit.
+const (
+	askedCopyPixels   = 1e11 // 33 minutes of 1080p at 24 frames a second
+	unaskedCopyPixels = 1e9  // 20 s
+)
+
+// checkDecodes looks for damage in as much of a title as a budget allows, from its start.
+func checkDecodes(scan *demux.Scan, plan *media.Plan, r *recipe.Recipe, f *film, isAsked bool) (isSound bool, _ error) {
+	pixels := int(unaskedCopyPixels)
+	if isAsked {
+		pixels = askedCopyPixels
+	}
+	pictures := decode.New(scan.Source, r)
+	defer pictures.Close()
+	end := r.Origin + plan.Time(uint32(min(int(plan.Frames), pixels/f.pixels)))
+	for at := r.Origin; at < end; at += media.SegmentLength {
+		window := decode.Window{From: at, To: min(end, at+media.SegmentLength)}
+		if err := pictures.Cue(window, decode.Mode{Threads: width, Thorough: true}); err != nil {
+			return false, err
+		}
+		if _, _, _, err := pictures.At(window.To); err != nil {
+			return false, err
+		}
+		if pictures.Broken() {
+			return false, nil
+		}
+	}
+	return true, nil
 }

@@ -3,6 +3,7 @@
 package probe
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -45,6 +46,15 @@ func planVideo(scan *demux.Scan, plan *media.Plan, r *recipe.Recipe, f *film) ([
 	copied, copyErr := copiedRung(scan.Video, plan, r, f)
 	if wantsSource {
 		ladder = ladder[:len(ladder)-1]
+	}
+	mayCopy := wantsSource || isStandard
+	if mayCopy && copyErr == nil {
+		isSound, err := checkDecodes(scan, plan, r, f, wantsSource)
+		if err != nil {
+			return nil, err
+		} else if !isSound {
+			copyErr = errors.New("it is damaged")
+		}
 	}
 	if wantsSource && copyErr != nil {
 		ladder = withFullSize(ladder, f.look)

@@ -69,7 +69,7 @@ var steady = []string{
 func study(scan *demux.Scan, r *recipe.Recipe) (*film, error) {
 	t, p, labels := scan.Video, &r.Video, scan.Declared.Colour
 	*p = recipe.Video{
-		Last: math.MaxInt64, GOP: t.GOP, Reordering: t.Reordering, Crop: scan.Crop,
+		Last: math.MaxInt64, GOP: t.GOP, Reordering: t.Reordering, Crop: scan.Crop, OldX264: t.AVC.OldX264(),
 		Step:    time.Duration(float64(time.Second) / cmp.Or(t.FrameRate.Value(), 25)),
 		Assumed: recipe.Colour{Matrix: labels.Matrix, Primaries: labels.Primaries, Transfer: labels.Transfer},
 		Clock:   clockOf(scan), NeedsFreshDecoder: !slices.Contains(steady, t.Codec) || doublesBack(t),

@@ -60,15 +60,6 @@ func masterOf(film *media.Plan) recipe.Master {
 	return master
 }
 
-// audioLead is for how long a film's whole master plays its own audio before its first picture. A dub starts after that.
-func audioLead(film *media.Plan) time.Duration {
-	r, err := recipe.Of(film)
-	if err != nil { // it is of release 0.1, and takes no dubs
-		return 0
-	}
-	return r.Master.Skipped - r.SinceFirstPicture()
-}
-
 // firstPicture is when a dub's file shows one, by the same reckoning as a master's: a recording may begin with
 // pictures that don't decode. It gives the file's start if there is none to show.
 func firstPicture(scan *demux.Scan, start time.Duration) time.Duration {
@@ -80,6 +71,34 @@ func firstPicture(scan *demux.Scan, start time.Duration) time.Duration {
 		return start
 	}
 	return own.Video.First - own.Video.Lag
+}
+
+// placeDub says when in a film's whole master a dub starts, and how long it should be. That is with the first picture,
+// unless it was timed to audio that leads the picture. In a file with no video, only its length shows that.
+func placeDub(film *media.Plan, length time.Duration, hasVideo bool) (start, wanted time.Duration) {
+	const sameLength = 200 * time.Millisecond
+	whole, lead := recipe.MasterLength(film), recipe.AudioLead(film)
+	if hasVideo || lead < time.Millisecond {
+		return lead, whole - lead
+	}
+	fromPicture := (length - (whole - lead)).Abs()
+	own := ownAudio(film)
+	for _, ownLength := range []time.Duration{own.To - own.From, whole} {
+		if (length - ownLength).Abs() < min(fromPicture, sameLength) {
+			return own.From, ownLength
+		}
+	}
+	return lead, whole - lead
+}
+
+// ownAudio is when a film's whole master plays its main audio. It is zero if the recipe does not say.
+func ownAudio(film *media.Plan) recipe.TimeRange {
+	r, err := recipe.Of(film)
+	if err != nil || len(r.AudioTracks) == 0 || r.AudioTracks[0].Feeds[0].End == 0 {
+		return recipe.TimeRange{}
+	}
+	feed, origin := r.AudioTracks[0].Feeds[0], r.Origin-r.Master.Skipped
+	return recipe.TimeRange{From: feed.Start - origin, To: feed.End - recipe.Slack - origin}
 }
 
 // planAudio fills in a plan's tracks and its recipe.
@@ -103,15 +122,10 @@ func planAudio(source demux.Source, addition *wire.Addition, plan *media.Plan, r
 		}
 	}
 	origin = firstPicture(scan, origin)
-	lead := audioLead(addition.Film)
-	// Without a picture, only its length shows that a dub was timed to the master's own audio.
-	fromWhole := (end - origin - recipe.MasterLength(addition.Film)).Abs()
-	if scan.Video.Kind != libav.Video && fromWhole < min(lead/2, 200*time.Millisecond) {
-		lead = 0
-	}
-	r.Container, r.AudioTracks, r.Origin = scan.Container, audioTracks, origin-lead+masterOf(addition.Film).Skipped
+	length := end - origin
+	start, wanted := placeDub(addition.Film, length, scan.Video.Kind == libav.Video)
+	r.Container, r.AudioTracks, r.Origin = scan.Container, audioTracks, origin-start+masterOf(addition.Film).Skipped
 
-	length, wanted := end-origin, recipe.MasterLength(addition.Film)-lead
 	lengths := fmt.Sprintf("lasts %s, and the film %s", length.Round(100*time.Millisecond), wanted.Round(100*time.Millisecond))
 	switch difference := (length - wanted).Abs(); {
 	case addition.MustFit && difference > max(2*time.Second, wanted/100):

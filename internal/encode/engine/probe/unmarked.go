@@ -17,7 +17,8 @@ import (
 // A scene can be interlaced though the stream marks it as progressive. Only its decoded pictures show that, and to
 // decode a whole film would take fifteen times as long as the rest of its import. But combs are dear to code. So
 // the search goes through a title in short runs of pictures, those with the most bytes first, until it has
-// seen them all or spent its budget. journal/cadence.md has what that finds and misses.
+// seen them all or spent its budget. A light scene among heavy ones would be missed, so it spends a quarter more where
+// the bytes change most, as they do at a cut. journal/cadence.md has what that finds and misses.
 
 const (
 	// unmarkedPixels is the budget: 20 s of 576 lines, or 4 s of 1080.
@@ -29,7 +30,7 @@ const (
 // findUnmarkedVideo gives the field order of an interlaced scene, or AsMarked if it finds none.
 func findUnmarkedVideo(pictures *decode.Decoder, t *demux.Track, p *recipe.Video, pixels int) (recipe.FieldOrder, error) {
 	pictures.Forget()
-	for _, run := range heaviestRuns(t, p, p.Step*time.Duration(unmarkedPixels/pixels)) {
+	for _, run := range likeliestRuns(t, p, p.Step*time.Duration(unmarkedPixels/pixels)) {
 		found, err := motionIn(pictures, run)
 		if err != nil || found.kind == interlaced {
 			return found.order, err
@@ -38,11 +39,12 @@ func findUnmarkedVideo(pictures *decode.Decoder, t *demux.Track, p *recipe.Video
 	return recipe.AsMarked, nil
 }
 
-// heaviestRuns lists, in order, as many as a decoder can reach and decode within so much play time.
-func heaviestRuns(t *demux.Track, p *recipe.Video, budget time.Duration) (chosen []recipe.TimeRange) {
+// likeliestRuns lists, in order, as many as a decoder can reach and decode within so much play time.
+func likeliestRuns(t *demux.Track, p *recipe.Video, budget time.Duration) (chosen []recipe.TimeRange) {
 	type run struct {
 		recipe.TimeRange
-		bytes int
+		bytes  int
+		change float64 // from the bytes of a little earlier, as a factor of 1 or more
 	}
 	length := runPictures * p.Step
 	var runs []run
@@ -58,20 +60,29 @@ func heaviestRuns(t *demux.Track, p *recipe.Video, budget time.Duration) (chosen
 			runs[n].bytes += picture.Size
 		}
 	}
-	slices.SortStableFunc(runs, func(a, b run) int { return cmp.Compare(b.bytes, a.bytes) })
+	const earlier = 2 // runs, so that the one between may hold the cut
+	for n := earlier; n < len(runs); n++ {
+		ratio := float64(runs[n].bytes+1) / float64(runs[n-earlier].bytes+1)
+		runs[n].change = max(ratio, 1/ratio)
+	}
 
 	decoded := map[time.Duration]time.Duration{} // how far past each keyframe
-	for _, r := range runs {
-		key := keyBefore(t, p, r.From)
-		cost := max(0, r.To-key-decoded[key])
-		if cost <= budget {
-			budget -= cost
-			decoded[key] += cost
-			chosen = append(chosen, r.TimeRange)
+	choose := func(budget time.Duration, order func(a, b run) int) {
+		slices.SortStableFunc(runs, order)
+		for _, r := range runs {
+			key := keyBefore(t, p, r.From)
+			cost := max(0, r.To-key-decoded[key])
+			if cost <= budget {
+				budget -= cost
+				decoded[key] += cost
+				chosen = append(chosen, r.TimeRange)
+			}
 		}
 	}
+	choose(budget, func(a, b run) int { return cmp.Compare(b.bytes, a.bytes) })
+	choose(budget/4, func(a, b run) int { return cmp.Compare(b.change, a.change) })
 	slices.SortFunc(chosen, func(a, b recipe.TimeRange) int { return cmp.Compare(a.From, b.From) })
-	return chosen
+	return slices.Compact(chosen)
 }
 
 // keyBefore is the time of the last keyframe by a time, or else that of the first picture.

@@ -112,6 +112,54 @@ func shareRows(pairs []pair, mode byte) []pair {
 	return pairs
 }
 
+// repaintRows sends a whole row again, from the left, each time that a phrase is painted beside others. Those are on
+// the screen already, so they can't be put in order as hidden ones are.
+func repaintRows(pairs []pair, mode byte) (sent []pair) {
+	rows := map[byte][]phrase{}
+	for len(pairs) > 0 {
+		if p := pairs[0]; mode != paint || !p.isPreamble() {
+			if p.command() != 0 && p.command() != paint { // it may take text away
+				clear(rows)
+			}
+			sent, pairs, mode = append(sent, p), pairs[1:], cmp.Or(p.mode(), mode)
+			continue
+		}
+		end := slices.IndexFunc(pairs, func(p pair) bool { return p.command() != 0 })
+		if end < 0 {
+			end = len(pairs)
+		}
+		for _, f := range phrasesIn(pairs[:end]) {
+			sent = append(append(sent, f.moves...), f.text...)
+			if f.to == f.from {
+				continue
+			}
+			overwrites := func(old phrase) bool { return !old.isLeftOf(f) && !f.isLeftOf(old) }
+			rows[f.row] = append(slices.DeleteFunc(rows[f.row], overwrites), f)
+			sent = append(sent, wholeRow(rows[f.row], sent[len(sent)-1])...)
+		}
+		pairs = pairs[end:]
+	}
+	return sent
+}
+
+// wholeRow gives the codes that draw a row of several phrases, all at the time of one pair.
+func wholeRow(row []phrase, at pair) []pair {
+	const mostCodes = 128 // four for each column
+	slices.SortFunc(row, func(a, b phrase) int { return a.from - b.from })
+	var codes []pair
+	for _, f := range row {
+		if len(row) == 1 || len(codes)+len(f.moves)+len(f.text) > mostCodes {
+			return nil
+		}
+		codes = append(append(codes, f.moves...), f.text...)
+	}
+	for i, code := range codes {
+		at.hi, at.lo = code.hi, code.lo
+		codes[i] = at
+	}
+	return codes
+}
+
 // joinPhrases puts a space in the place of each move to the right within a row. A caption that is still hidden
 // is first put in order from the left.
 func joinPhrases(pairs []pair, hidden bool) {

@@ -62,6 +62,7 @@ type captions struct {
 	repeatWithin time.Duration
 	others       bool // there are captions of another kind
 	whole        bool // it follows recipe.WholeCues
+	repaints     bool // and recipe.PaintedCues
 	modes        []recipe.CaptionMode
 }
 
@@ -193,6 +194,9 @@ func (d *captions) cues(part string, _ bool, take func(found)) error {
 	pairs := d.channel(part)
 	if d.repeatWithin > 0 {
 		pairs = keepMeantSigns(pairs, d.repeatWithin)
+	}
+	if d.repaints {
+		pairs = repaintRows(pairs, d.firstMode(pairs))
 	}
 	if d.whole {
 		pairs = keepLateCommands(shareRows(pairs, d.firstMode(pairs)))

@@ -53,8 +53,11 @@ func parseAny(data []byte, film cue.Film, rule recipe.Cues) ([]cue.Track, error)
 		return composeTTML(text, film, rule)
 	}
 	parseText := cue.Parse
-	if rule < recipe.WholeCues {
+	switch {
+	case rule < recipe.WholeCues:
 		parseText = cue.Parse6
+	case rule < recipe.PaintedCues:
+		parseText = cue.Parse7
 	}
 	tracks, err := parseText(text)
 	if err != nil || len(tracks) > 0 {

@@ -1,0 +1,131 @@
+package pool_test
+
+import (
+	"bytes"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/wick-cluster/wick/internal/encode/recipe"
+	"github.com/wick-cluster/wick/internal/encode/videotest"
+	"github.com/wick-cluster/wick/internal/known"
+	"github.com/wick-cluster/wick/internal/media"
+)
+
+// No x264 at hand makes the old mistake in 4:4:4, so a sound stream only claims to. A decoder that believes the claim
+// gets other pictures.
+func TestAnOldX264IsAllowedForAfterASeek(t *testing.T) {
+	t.Parallel()
+	afterSeek := func(build string) string {
+		plan := probe(t, newEncoder(t), claimingX264(t, build))
+		path, _ := track(t, newEncoder(t), plan, media.R360, 1)
+		return string(videotest.FFmpeg(t, "-i", path, "-vf", "scale=8:4", "-fps_mode", "passthrough", "-pix_fmt", "gray", "-f", "rawvideo", "-"))
+	}
+	old, current := afterSeek("142"), afterSeek("160")
+	worst := 0
+	for i := range len(current) {
+		worst = max(worst, int(old[i])-int(current[i]), int(current[i])-int(old[i]))
+	}
+	assert.Greater(t, worst, 20)
+}
+
+func claimingX264(t *testing.T, build string) string {
+	sound := contents(t, videotest.Make(t, "a.mp4", fixedGOPs+"-pix_fmt yuv444p", "testsrc2=size=320x180:rate=24:duration=8"))
+	_, number, _ := bytes.Cut(sound, []byte("x264 - core "))
+	copy(number, build)
+	return written(t, "a.mp4", sound)
+}
+
+func TestAnOldTitleIsNamedForAFaultThatOnlyItsSourceShows(t *testing.T) {
+	t.Parallel()
+	plan := probe(t, newEncoder(t), claimingX264(t, "142"))
+	r := recipeOf(t, plan)
+	r.Version, r.Video.OldX264 = 7, 0 // as that recipe stored it
+	var err error
+	plan.Source.Recipe, err = r.Encode()
+	require.NoError(t, err)
+	known.Bug(t, "Should NOT be empty", func(t require.TestingT) { assert.NotEmpty(t, recipe.Faults(plan)) })
+}
+
+func TestTinyPicturesOfFilmAndVideoInOneProgramStreamAreInPlace(t *testing.T) {
+	t.Parallel()
+	const pictures, field = 480, 1001.0 / 60_000
+	isFilm := func(n int) bool { return n/120%2 == 0 }
+	for _, bFrames := range []string{"0", "2"} {
+		video := contents(t, videotest.Make(t, "a.m2v", "-c:v mpeg2video -threads 1 -q:v 25 -g 15 -bf "+bFrames, picture("160:96", "30000/1001", pictures)))
+		var decoded, beforeGOP, shown int
+		for at := range len(video) - 8 {
+			switch code, body := string(video[at:at+4]), video[at+4:]; {
+			case code == "\x00\x00\x01\xb8":
+				beforeGOP = decoded
+			case code == "\x00\x00\x01\x00":
+				decoded, shown = decoded+1, beforeGOP+int(body[0])<<2+int(body[1]>>6)
+			case code == "\x00\x00\x01\xb5" && body[0]>>4 == 1:
+				body[1] &^= 8 // not progressive
+			case code == "\x00\x00\x01\xb5" && body[0]>>4 == 8 && isFilm(shown):
+				body[3] = body[3]&0x7d | []byte{0x82, 0, 2, 0x80}[shown%4]
+			}
+		}
+		due := []float64{0}
+		for n := range pictures {
+			due = append(due, due[n]+2*field)
+			if isFilm(n) && n%2 == 0 {
+				due[n+1] += field
+			}
+		}
+		e, source := newEncoder(t), filepath.Join(t.TempDir(), "a.vob")
+		videotest.FFmpeg(t, "-v", "fatal", "-fflags", "+genpts", "-i", written(t, "a.m2v", video), "-c", "copy", "-f", "vob", source)
+		path, _ := track(t, e, probe(t, e, source), media.R360, 0)
+		var numbers []int
+		for _, f := range videotest.Watch(t, path).Frames {
+			require.InDelta(t, (due[f.Number]+due[f.Number+1])/2, f.At, 3*field, "picture %d, with %s B-frames", f.Number, bFrames)
+			numbers = append(numbers, f.Number)
+		}
+		assert.Equal(t, pictures, len(slices.Compact(numbers)))
+	}
+}
+
+func TestSixMonoLanguagesAreNotMixed(t *testing.T) {
+	t.Parallel()
+	e := newEncoder(t)
+	const apart = "B..... .B.... ..B... ...B.. ....B. .....B"
+	assertTracks(t, e, probe(t, e, titled(t, 1, "Language A|Language B|Language C|Language D|Language E|Language F")), apart)
+}
+
+func TestThreeStereoLanguagesAreNotMixedThoughTheSecondIsLopsided(t *testing.T) {
+	t.Parallel()
+	lopsided := mix("a.mov", mpeg2+"-c:a pcm_s24le -filter:a:1 aeval=val(0)|0", "FL+FR", "FL+FR", "FL+FR")(t)
+	tracks := labels(probe(t, newEncoder(t), lopsided), media.Audio)
+	known.Bug(t, "but has 2", func(t require.TestingT) { assert.Len(t, tracks, 3) })
+}
+
+// damagedLate overwrites some bytes within the tenth picture from a file's end.
+func damagedLate(t *testing.T, path string) string {
+	data, at := contents(t, path), positions(t, path)
+	from, to := at[len(at)-10], at[len(at)-9]
+	const header = 12
+	require.Greater(t, to-from, 2*header)
+	copy(data[from+header:to], bytes.Repeat([]byte{0xff}, to-from))
+	return written(t, "a.mp4", data)
+}
+
+func TestAMasterWithDamageBetweenItsGlimpsesIsNoRung(t *testing.T) {
+	t.Parallel()
+	source := damagedLate(t, videotest.Make(t, "a.mp4", fixedGOPs+"-bf 0", "testsrc2=size=320x180:rate=24:duration=24"))
+	plan, notes := probePrepared(t, newEncoder(t), source, recipe.Preparation{})
+	assert.Nil(t, plan.Track(media.RSource))
+	assert.Contains(t, notes, "it is damaged")
+}
+
+func TestALongMasterWithLateDamageIsNoRung(t *testing.T) {
+	t.Parallel()
+	gop := videotest.Make(t, "gop.mp4", fixedGOPs+"-bf 0", "testsrc2=size=1920x1080:rate=24:duration=2")
+	long := filepath.Join(t.TempDir(), "long.mp4")
+	videotest.FFmpeg(t, "-stream_loop", "11", "-i", gop, "-c", "copy", long)
+	plan := probeAllRungs(t, newEncoder(t), damagedLate(t, long))
+	isCopied := slices.ContainsFunc(plan.Rungs(), func(rung media.Track) bool { return rung.Copied })
+	known.Bug(t, "the damage is served", func(t require.TestingT) { assert.False(t, isCopied, "the damage is served") })
+}
