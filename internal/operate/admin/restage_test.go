@@ -30,3 +30,53 @@ func TestAStagedCopyOfTheMasterMovesTheLiveRevisionOnlyIfItsFileIsGone(t *testin
 		require.Equal(t, want, files.Live.Plan.Source.Location)
 	}
 }
+
+func TestNoStagedDeliveryBecomesTheLiveRevisionsFile(t *testing.T) {
+	stage := func(s *shelf, location string) {
+		s.must(api.Catalog{Replace: true, Stage: true}, sourceRow("a", location))
+	}
+	for name, deliver := range map[string]func(*shelf){
+		"staged twice": func(s *shelf) {
+			stage(s, "/in/a.mp4")
+			stage(s, "/in/a.mp4")
+		},
+		"staged, then imported": func(s *shelf) {
+			stage(s, "/in/a.mp4")
+			s.must(api.Catalog{}, sourceRow("a", "/in/a.mp4"))
+		},
+		"after one that was erased": func(s *shelf) {
+			stage(s, "/in/a.mp4")
+			s.rename("/in/", "/again/")
+			s.files["/again/a.de.srt"] = "corrected"
+			stage(s, "/again/a.mp4")
+		},
+		"with nothing new": func(s *shelf) {
+			delete(s.files, "/in/a.de.srt")
+			stage(s, "/in/a.mp4")
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newShelf(t, map[string]string{"/live/a.mp4": "film", "/live/a.fr.wav": "dub", "/in/a.de.srt": "words"})
+			s.copyAll("/live/", "/in/")
+			s.must(api.Catalog{}, sourceRow("a", "/live/a.mp4"))
+			deliver(s)
+			require.Greater(t, len(s.filesOf("a").Revisions), 1)
+			for _, file := range s.filesOf("a").Live.Plan.Sources() {
+				require.Contains(t, file.Location, "/live/")
+			}
+		})
+	}
+}
+
+func TestTheLiveMasterMovesThoughAStagedOneHasTheSameVideo(t *testing.T) {
+	s := newShelf(t, map[string]string{"/live/a.mp4": "film", "/in/a.mp4": "film", "/in/a.de.srt": "words"})
+	s.must(api.Catalog{}, sourceRow("a", "/live/a.mp4"))
+	s.must(api.Catalog{Replace: true, Stage: true}, sourceRow("a", "/in/a.mp4"))
+	require.Equal(t, api.ImportResult{Unchanged: 1}, s.must(api.Catalog{}, sourceRow("a", "/live/a.mp4")))
+	s.rename("/live/", "/moved/")
+	s.must(api.Catalog{}, sourceRow("a", "/moved/a.mp4"))
+	s.rename("/in/", "/review/")
+	s.must(api.Catalog{}, sourceRow("a", "/review/a.mp4"))
+	files := s.filesOf("a")
+	require.Equal(t, []string{"/moved/a.mp4", "/review/a.mp4"}, []string{files.Live.Plan.Source.Location, files.Revisions[0].Plan.Source.Location})
+}

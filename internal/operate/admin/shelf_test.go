@@ -82,9 +82,9 @@ func (s *shelf) plan(location string, made recipe.Recipe, tracks []media.Track) 
 	return plan, recipe.HashInputs(&plan)
 }
 
-func (s *shelf) ProbeWith(ctx context.Context, location string, _ recipe.Options) (media.Plan, []string, error) {
+func (s *shelf) ProbeWith(ctx context.Context, location string, options recipe.Options) (media.Plan, []string, error) {
 	runOnce(&s.onProbe)
-	made := recipe.Recipe{Rungs: []recipe.Rung{{SPS: make([]byte, 4), PPS: []byte{1}}}}
+	made := recipe.Recipe{Options: options, Rungs: []recipe.Rung{{SPS: make([]byte, 4), PPS: []byte{1}}}}
 	tracks := []media.Track{{Rendition: media.R720, Nth: 1, Price: time.Second}}
 	for _, language := range shelfLanguages {
 		name := "." + language + ".srt"

@@ -57,7 +57,7 @@ func (h *trackHandler) addTrack(r *http.Request, request api.NewTrack) (api.Trac
 		return api.TrackResult{}, refusal(http.StatusBadRequest, `the file does not say what language it is in: give one, or "und" for none`)
 	}
 	result, err := h.changeTracks(r, func(current *media.Title) (media.Plan, []media.Rendition, error) {
-		if current.Plan.Length() != film.Plan.Length() {
+		if !revise.TakesSameFiles(&film.Plan, &current.Plan) {
 			return media.Plan{}, nil, refusal(http.StatusConflict, "the title was replaced while the file was being read: add it again if it still fits")
 		}
 		return revise.Add(current, &probed, labels)

@@ -124,7 +124,7 @@ func (r *Import) compare(ctx context.Context, findings []finding) (*change, erro
 }
 
 func (r *Import) judge(c *change, f finding, titleState *ledger.TitleState) {
-	if f.sawSourceOf(titleState.Current) {
+	if !f.meansLive && f.sawSourceOf(titleState.Current) {
 		f.comparedTo = titleState.Current.ID
 	}
 	if f.Source == "" {
@@ -191,7 +191,7 @@ func (r *Import) decide(c *change, f *finding, titleState *ledger.TitleState) er
 	}
 	difference, err := f.difference(old)
 	switch {
-	case old != nil && err == nil && difference == "" && !r.Reencode:
+	case old != nil && err == nil && difference == "" && !r.Reencode && !f.leavesMasterBehind(old):
 		noteValues()
 		r.update(c, f, old, &title, edit, overtaken, titleState.Current.ID)
 		return nil
@@ -217,9 +217,7 @@ func (r *Import) decide(c *change, f *finding, titleState *ledger.TitleState) er
 		return err
 	}
 	c.Titles = append(c.Titles, title)
-	if !f.oldStay {
-		c.Relocate = append(c.Relocate, f.moves...)
-	}
+	c.Relocate = append(c.Relocate, f.movesIfRevised...)
 	edit.Held = r.holdOf(titleState)
 	if edit.Held != nil {
 		notes = append(notes, api.StagedNote)
@@ -337,15 +335,15 @@ func (r *Import) update(c *change, f *finding, old, title *media.Title, edit led
 	moved := false
 	if !overtaken && f.comparedTo == old.ID {
 		if len(f.moves) == 0 && f.same.Location != old.Plan.Source.Location { // it was moved meanwhile: the ledger has the row read again
-			f.moves = moves{{ID: old.ID, From: f.seen, To: *f.same}}
+			f.movesIfSame = moves{{ID: old.ID, From: f.seen, To: *f.same}}
 		}
-		moved = len(f.moves) > 0
+		moved = len(f.movesIfSame) > 0
 	}
 	if overtaken && !r.Defaults && f.liesElsewhere(old) {
 		c.Overtaken = append(c.Overtaken, string(f.ID))
 	}
 	if moved {
-		c.Relocate = append(c.Relocate, f.moves...)
+		c.Relocate = append(c.Relocate, f.movesIfSame...)
 	}
 	edited := title.Name != old.Name || title.Popularity != old.Popularity || title.Availability != old.Availability
 	if f.unverified {
@@ -354,6 +352,9 @@ func (r *Import) update(c *change, f *finding, old, title *media.Title, edit led
 	isOutdated := func(rung media.Track) bool { return recipe.Outdated(old.Plan.BuildOf(&rung)) }
 	if f.outdated || slices.ContainsFunc(old.Plan.Rungs(), isOutdated) {
 		c.Outdated, c.OutdatedIDs = c.Outdated+1, append(c.OutdatedIDs, string(f.ID))
+		for _, fault := range recipe.Faults(&old.Plan) {
+			c.Notes = append(c.Notes, fmt.Sprintf("%s: an earlier release probably left it with %s. To mend it, import its row with --replace --reencode.", f.ID, fault))
+		}
 	}
 	switch {
 	case moved || edited:

@@ -45,12 +45,13 @@ type finding struct {
 	relaid       bool  // the row gives the same source another layout
 	reprofiled   bool  // or another profile
 	reprepared   bool  // or another start, end, loudness or cues
-	redoesFiles  bool  // the title's further files must be planned again too
 	moves        moves // of the title's files
-	// oldStay says that only the new revision is to be at the new place, since it is staged.
-	oldStay bool
+	// These are the moves that the title's present revisions make, if the row gives it a new one and if it does not.
+	movesIfRevised, movesIfSame moves
 	// elsewhere says that a start's row has a copy of the title's source, which stays where it is.
 	elsewhere bool
+	// meansLive says that the row is about the live revision, though another is staged.
+	meansLive bool
 	// rollsBack says that an operator's row asks for the master of an earlier, living revision.
 	rollsBack bool
 
@@ -183,7 +184,7 @@ func (r *Import) lookAtFile(ctx context.Context, f *finding) error {
 		if f.same == nil {
 			return nil // the row will be refused
 		}
-		return r.follow(ctx, f, old, files.Revisions)
+		return r.follow(ctx, f, old, files)
 	}
 	if err := r.probe(ctx, f, &state, options); err != nil || f.passed != nil {
 		return err
@@ -191,10 +192,10 @@ func (r *Import) lookAtFile(ctx context.Context, f *finding) error {
 	if err := checkUnread(f, old); err != nil {
 		return err
 	}
-	if err := r.follow(ctx, f, old, files.Revisions); err != nil {
+	if err := r.follow(ctx, f, old, files); err != nil {
 		return err
 	}
-	probesAgain := r.Reencode || f.redoesFiles
+	probesAgain := r.Reencode || f.redoesFiles(old)
 	if old != nil && probesAgain {
 		return r.probeAdded(ctx, f, old)
 	}
@@ -202,6 +203,11 @@ func (r *Import) lookAtFile(ctx context.Context, f *finding) error {
 		return nil
 	}
 	return r.compareSidecars(ctx, f, old)
+}
+
+// redoesFiles reports whether the title's further files must be planned again too.
+func (f *finding) redoesFiles(old *media.Title) bool {
+	return old != nil && !revise.KeepsFiles(&old.Plan, f.plan, f.evidence(old, false).SameMaster)
 }
 
 // probe plans a row's source, unless that turns out to be another title's.
@@ -234,7 +240,6 @@ func (r *Import) options(f *finding, old *media.Title) (options recipe.Options, 
 	}
 	options.Preparation, err = prepare(was.Preparation, f.Preparation)
 	f.reprepared = options.Preparation != was.Preparation
-	f.redoesFiles = old != nil && options.ForFiles() != was.ForFiles()
 	if f.same == nil {
 		return options, err
 	}

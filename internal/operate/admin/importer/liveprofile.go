@@ -101,7 +101,7 @@ func (r *Import) replan(ctx context.Context, f *finding, live *media.Title) (pla
 		return plan, errLiveMasterChanged
 	}
 	f.plan = &plan
-	if f.redoesFiles {
+	if f.redoesFiles(live) {
 		if err := r.probeAdded(ctx, f, live); err != nil {
 			return plan, err
 		}

@@ -216,14 +216,12 @@ func (r *Import) checkSidecars(ctx context.Context, revision *media.Title, to *m
 }
 
 // follow notes where the files of a row's own title are now.
-func (r *Import) follow(ctx context.Context, f *finding, base *media.Title, living []*media.Title) (err error) {
+func (r *Import) follow(ctx context.Context, f *finding, base *media.Title, files ledger.TitleFiles) (err error) {
 	if f.seen == nil {
 		return nil
 	}
-	f.moves, err = search{r, base, f.location, f.same, f.plan, r.Replace}.findMoves(ctx, living)
-	// A staged delivery may yet be taken back, so what is on air stays with its own files while they are there.
-	isStaged := r.Stage || base.Held != ""
-	f.oldStay = isStaged && !slices.ContainsFunc(f.moves, func(move ledger.Relocation) bool { return r.isGone(ctx, move.From) })
+	f.moves, err = search{r, base, f.location, f.same, f.plan, r.Replace}.findMoves(ctx, files.Revisions)
+	r.chooseMoves(ctx, f, base, files)
 	if err != nil || f.same == nil {
 		return err
 	}
@@ -232,4 +230,37 @@ func (r *Import) follow(ctx context.Context, f *finding, base *media.Title, livi
 		return nil
 	}
 	return err
+}
+
+// chooseMoves keeps what has aired away from the files of a staged delivery, which may yet be taken back and erased.
+// An aired file follows such a row only if it is gone, or if an ordinary import finds that it moved with the staged master.
+func (r *Import) chooseMoves(ctx context.Context, f *finding, base *media.Title, files ledger.TitleFiles) {
+	f.movesIfRevised, f.movesIfSame = f.moves, f.moves
+	isStaged := r.Stage || base.Held != ""
+	if !isStaged || files.Live == nil {
+		return
+	}
+	isUnaired := func(revision *media.Title) bool { return revision.ID.Revision() > files.Live.ID.Revision() }
+	aired := filesOf(slices.DeleteFunc(slices.Clone(files.Revisions), isUnaired))
+	f.movesIfRevised, f.movesIfSame = nil, nil
+	for _, move := range f.moves {
+		hasAired := slices.ContainsFunc(aired, func(file knownFile) bool { return file.SameRecord(move.From) })
+		stays := hasAired && move.To.Location != move.From.Location && !r.isGone(ctx, move.From)
+		if !stays {
+			f.movesIfRevised = append(f.movesIfRevised, move)
+		}
+		master := base.Plan.Source
+		withMaster := move.From.SameRecord(master) || slices.Contains(source.MovedWith(move.From.Location, master.Location, f.location), move.To.Location)
+		isMeant := withMaster || !isUnaired(base)
+		follows := isMeant && !r.Stage
+		if !stays || follows {
+			f.movesIfSame = append(f.movesIfSame, move)
+		}
+	}
+}
+
+// leavesMasterBehind reports whether a row has a copy of a revision's master, to which that revision may not move.
+func (f *finding) leavesMasterBehind(revision *media.Title) bool {
+	master := revision.Plan.Source
+	return master != nil && f.moves.after(master).Location != f.movesIfSame.after(master).Location
 }

@@ -17,17 +17,18 @@ import (
 // is the newest, unless that is staged and the row has the live one's master. A listed row with an earlier master is
 // passed over, unless an operator wrote it and asks to replace.
 func (r *Import) recognize(ctx context.Context, f *finding, newest *media.Title, files ledger.TitleFiles) (*media.Title, error) {
-	if err := r.compareMaster(ctx, f, newest); err != nil || f.same != nil {
+	if err := r.compareMaster(ctx, f, newest); err != nil {
 		return newest, err
 	}
-	if live := files.Live; r.mayMeanLive(f, live) {
+	if live := files.Live; r.mayMeanLive(f, live) && !r.meansStaged(ctx, f, live) {
 		asLive := *f
+		asLive.same, asLive.unverified, asLive.meansLive = nil, false, true
 		if err := r.compareMaster(ctx, &asLive, live); err != nil || asLive.same != nil {
 			*f = asLive
 			return live, err
 		}
 	}
-	if !f.Listed || !f.masterIsElsewhere() {
+	if f.same != nil || !f.Listed || !f.masterIsElsewhere() {
 		return newest, nil
 	}
 	return newest, r.passOverEarlierMaster(ctx, f, owners.Owner{TitleFiles: files})
@@ -61,6 +62,18 @@ func (r *Import) mayMeanLive(f *finding, live *media.Title) bool {
 	}
 	replacesInPlace := r.Replace && f.location == live.Plan.Source.Location
 	return !r.Stage && !replacesInPlace
+}
+
+// meansStaged reports whether a row that has the staged master's content is about that file, though the live master
+// may have the same. It is if it names the staged file, or a third place when only the staged file has left its own.
+func (r *Import) meansStaged(ctx context.Context, f *finding, live *media.Title) bool {
+	switch {
+	case f.same == nil, f.location == live.Plan.Source.Location:
+		return false
+	case !f.seen.SameContent(live.Plan.Source), source.Redact(f.location) == source.Redact(f.seen.Location):
+		return true
+	}
+	return r.isGone(ctx, f.seen) && !r.isGone(ctx, live.Plan.Source)
 }
 
 // compareMaster sets the finding's same, if the row's file has the content of a revision's master.

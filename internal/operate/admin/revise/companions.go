@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/wick-cluster/wick/internal/encode/recipe"
 	"github.com/wick-cluster/wick/internal/encode/source"
 	"github.com/wick-cluster/wick/internal/media"
 )
@@ -31,11 +32,48 @@ func (l *list) companion(e entry) companion {
 		return companion{}
 	}
 	part := e.InRecipe().String()
-	if r := l.recipeOf(e); r != nil && e.Rendition.Kind() == media.Subtitles { // a sidecar has no digest
+	switch r := l.recipeOf(e); {
+	case r == nil:
+	case e.Rendition.Kind() == media.Audio:
+		part = audioPart(r, e.InRecipe().Number())
+	default: // a sidecar has no digest
 		subtitles := r.Subtitles[e.InRecipe().Number()]
 		part, content = subtitles.Part, fmt.Sprint(subtitles.Sum)
 	}
 	return companion{source.FromMaster(l.master(), location) + "#" + part, content + "#" + part}
+}
+
+// audioPart names one of a file's audio tracks. Its number leaves out passed AC-3, which comes and goes with the options.
+func audioPart(r *recipe.Recipe, n int) string {
+	number := n
+	for _, audio := range r.AudioTracks[:n] {
+		if audio.Dolby != nil {
+			number--
+		}
+	}
+	if r.AudioTracks[n].Dolby != nil {
+		return fmt.Sprint("ac3-", number)
+	}
+	return media.Audio.Track(number).String()
+}
+
+// unwanted is the plan's Unwanted, with each track that a listed dub's recipe has and the list lacks. Those are removals
+// too, but releases up to cluster version 7 recorded them under numbers that counted passed AC-3.
+func (l *list) unwanted() []string {
+	all := slices.Clone(l.base.Unwanted)
+	for _, e := range l.tracks {
+		r := l.recipeOf(e)
+		if !e.isDub() || e.isAdded() || r == nil {
+			continue
+		}
+		for n := range r.AudioTracks {
+			c := l.companion(entry{Track: media.Track{Rendition: media.Audio.Track(n)}, file: e.file})
+			if !l.foundAt(c.path) && !slices.Contains(all, c.asUnwanted()) {
+				all = append(all, c.asUnwanted())
+			}
+		}
+	}
+	return all
 }
 
 // master is empty for a stand-in.
@@ -77,7 +115,7 @@ func Wanted(old *media.Title, probed media.Plan) media.Plan {
 	if len(old.Plan.Unwanted)+len(added) == 0 {
 		return probed
 	}
-	found.base.Unwanted = old.Plan.Unwanted
+	found.base.Unwanted = was.unwanted()
 	found.leaveOut(func(e entry) bool {
 		own := found.companion(e)
 		switch {
@@ -88,7 +126,7 @@ func Wanted(old *media.Title, probed media.Plan) media.Plan {
 		case slices.ContainsFunc(added, func(c companion) bool { return c.path == own.path }):
 			return false // see corrects
 		}
-		return found.wasRemoved(e, old.Plan.Unwanted)
+		return found.wasRemoved(e, found.base.Unwanted)
 	})
 	return found.plan()
 }

@@ -110,8 +110,30 @@ func Add(old *media.Title, probed *media.Plan, given Labels) (_ media.Plan, adde
 
 // needsBetterDefault reports whether a title plays silence or a commentary unasked, only for want of other audio.
 func needsBetterDefault(plan *media.Plan) bool {
-	isUnchosenDefault := func(t media.Track) bool { return t.Rendition.Kind() == media.Audio && t.Default && !t.Labelled }
-	return recipe.LacksProgramme(plan) && slices.ContainsFunc(plan.Tracks(), isUnchosenDefault)
+	isAudio := func(t media.Track) bool { return t.Rendition.Kind() == media.Audio }
+	isChosen := func(t media.Track) bool { return isDefaultAudio(t) && t.Labelled }
+	return recipe.LacksProgramme(plan) && slices.ContainsFunc(plan.Tracks(), isAudio) && !slices.ContainsFunc(plan.Tracks(), isChosen)
+}
+
+func isDefaultAudio(t media.Track) bool { return t.Rendition.Kind() == media.Audio && t.Default }
+
+// replaceLostDefault marks a whole programme, if a list has lost the default audio of an earlier plan. Players would
+// otherwise take the first track, though that may be silence or a commentary.
+func (l *list) replaceLostDefault(earlier *media.Plan) {
+	plan := l.plan()
+	if !slices.ContainsFunc(earlier.Tracks(), isDefaultAudio) || slices.ContainsFunc(plan.Listed, isDefaultAudio) {
+		return
+	}
+	at := slices.IndexFunc(plan.Listed, func(t media.Track) bool {
+		return recipe.IsWholeProgramme(&plan, t) && !label.Partial.MatchString(t.Name)
+	})
+	if at < 0 {
+		return
+	}
+	from, to, _ := l.mixOf(plan.Listed[at].Rendition) // it is listed, and is no video
+	for i := from; i < to; i++ {
+		l.tracks[i].Default = true
+	}
 }
 
 // HasAdded reports whether an operator has added the probed file to the title before.
@@ -191,6 +213,7 @@ func Remove(old *media.Title, r media.Rendition) (_ media.Plan, removed []media.
 		}
 	}
 	l.tracks = slices.Delete(l.tracks, from, to)
+	l.replaceLostDefault(&old.Plan)
 	return l.plan(), removed, nil
 }
 

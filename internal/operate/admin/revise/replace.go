@@ -20,7 +20,7 @@ type Evidence struct {
 	SameMaster   bool
 	SameSidecars bool // the subtitle files beside it have the same cues too
 	Reencode     bool // no track is to keep its name
-	// Added has a new probe of each of the AddedFiles, for a re-encode or other options.
+	// Added has a new probe of each of the AddedFiles, for a re-encode or unless the probe KeepsFiles.
 	Added []media.Plan
 }
 
@@ -36,7 +36,7 @@ func Replace(old *media.Title, probed media.Plan, known Evidence) (_ media.Plan,
 	r.keepsNames = !known.Reencode && sameGrid(&old.Plan, &probed)
 	had, asked := recipe.OptionsOf(&old.Plan), recipe.OptionsOf(&probed)
 	sameOrders := had.Profile == asked.Profile && had.Preparation == asked.Preparation
-	r.keepsFiles = had.ForFiles() == asked.ForFiles()
+	r.keepsFiles = KeepsFiles(&old.Plan, &probed, known.SameMaster)
 	lostChoices := slices.Concat(r.keepRemovals(), r.keepLabels())
 	if r.keepsNames && known.SameMaster && sameOrders {
 		r.keepMaster(known.SameSidecars)
@@ -60,9 +60,21 @@ func Replace(old *media.Title, probed media.Plan, known Evidence) (_ media.Plan,
 	r.yieldToNewDefault()
 	r.keepChosenDefaults()
 	r.keepOrder()
-	err := r.next.settleRenditions()
-	return r.next.plan(), notes, err
+	if err := r.next.settleRenditions(); err != nil {
+		return media.Plan{}, nil, err
+	}
+	r.next.replaceLostDefault(&old.Plan)
+	return r.next.plan(), notes, nil
 }
+
+// KeepsFiles reports whether a new probe of a title times, trims and encodes further files as its old plan did.
+func KeepsFiles(old, probed *media.Plan, sameMaster bool) bool {
+	sameLead := sameMaster || (recipe.AudioLead(old)-recipe.AudioLead(probed)).Abs() < time.Millisecond
+	return sameLead && recipe.OptionsOf(old).ForFiles() == recipe.OptionsOf(probed).ForFiles()
+}
+
+// TakesSameFiles reports whether a file that was probed for one plan fits another as it is.
+func TakesSameFiles(a, b *media.Plan) bool { return sameGrid(a, b) && KeepsFiles(a, b, false) }
 
 // sameDigest holds for a master whose audio has a new layout too.
 func sameDigest(old, probed *media.Source) bool {
