@@ -8,7 +8,7 @@ These are the entries to start with. The folder has the rest, and [bugs](bugs) h
 |---|---|
 | the goal | [The main job](main-job.md), [wick without its mechanisms](ablations.md) |
 | scheduling | [How the nodes talk](dispatch.md), [Slots for a start](start-width.md), [Lookahead](lookahead.md), [Hedging](hedging.md), [Runs](runs.md), [What to prewarm](prewarm-demand.md), [Fewer rules](fewer-rules.md) |
-| overload | [Tickets and steering](tickets.md), [What gives way first](buffers-before-quality.md), [Unsaved segments](unsaved-bytes.md), [Losing half of a cluster](losing-half.md) |
+| overload | [Tickets and steering](tickets.md), [What gives way first](buffers-before-quality.md), [Overbooking](overbooking.md), [Unsaved segments](unsaved-bytes.md), [Losing half of a cluster](losing-half.md) |
 | scale | [A coordinator for 1,000 nodes](headroom.md), [Leasing runs](leasing-runs.md), [Workers](workers.md), [Separate machines](separate-machines.md) |
 | consensus | [Every node votes](voters.md), [Raft](consensus.md), [Elections](elections.md), [A leader that half works](half-working-leader.md), [A node's health](health.md) |
 | recovery | [Old and empty disks](recovery.md), [One merge](one-merge.md), [The read lease](read-lease.md), [Only a command founds](only-a-command-founds.md) |

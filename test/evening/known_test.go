@@ -71,7 +71,39 @@ func TestTheLossOfOneHostOfThreeStallsNobody(t *testing.T) {
 	require.NoError(t, err)
 	c.Steered = 1
 	assert.Less(t, evening.Sum(play(t, c)).Stalls(), 0.001)
-	known.Excess(t, evening.Sum(unsteered).Stalls(), 0.001, 0.012)
+	assert.Less(t, evening.Sum(unsteered).Stalls(), 0.001)
+}
+
+func TestTheLossOfOneHostOfThreeStallsNobodyOnAnyEvening(t *testing.T) {
+	c := rigid(24)
+	c.FaultAt, c.Lost = 2*time.Minute, 0.33
+	known.Excess(t, evenings(t, offering(t, c, 3), 6).Stalls(), 0.001, 0.004)
+}
+
+// evenings sums up several that differ only in their seeds.
+func evenings(t *testing.T, c evening.Config, count uint64) evening.Minute {
+	var minutes []evening.Minute
+	for c.Seed = 1; c.Seed <= count; c.Seed++ {
+		more, err := evening.Run(c)
+		require.NoError(t, err)
+		minutes = append(minutes, more...)
+	}
+	return evening.Sum(minutes)
+}
+
+func TestViewersWhoComeFromACDNsOpeningsAndStayStallNobody(t *testing.T) {
+	c := rigid(24)
+	c.CDN, c.Opened, c.Resume, c.Viewers, c.Session = true, 16, 0, 310, 2*time.Hour
+	c.Rise, c.Ramp, c.Duration = 0, 40*time.Second, 280*time.Second
+	assert.Less(t, evenings(t, c, 2).Stalls(), 0.001)
+}
+
+func TestAFullClusterOfRealVideoKeepsNobodyWaiting(t *testing.T) {
+	c := realVideo(t, 100, bench.Fixed)
+	c.Slots, c.Steered = 24, 0
+	all := evenings(t, c, 3)
+	assert.Less(t, all.Stalls(), 0.0002)
+	known.Excess(t, float64(all.Slow)/float64(all.Requests), 0, 0.3)
 }
 
 // They ask for no segment in their first minute, just as a crawler of playlists never does.
@@ -84,31 +116,19 @@ func TestViewersWhoseOpeningsACDNHoldsAreAdmittedOnlyAsFarAsTheyFit(t *testing.T
 	c.Nameless = 1
 	nameless, err := evening.Run(c)
 	require.NoError(t, err)
-	known.Excess(t, evening.Sum(nameless).Stalls(), 0.001, 0.42)
+	known.Excess(t, evening.Sum(nameless).Stalls(), 0.001, 0.4)
 }
 
 func TestATenfoldFloodOfASmallClusterStallsNobody(t *testing.T) {
 	c := rigid(8)
 	c.Viewers, c.Deep, c.Rise, c.Ramp, c.Duration = 240, 0.25, 0, 30*time.Second, 270*time.Second
-	var minutes []evening.Minute
-	for c.Seed = 1; c.Seed <= 4; c.Seed++ {
-		more, err := evening.Run(c)
-		require.NoError(t, err)
-		minutes = append(minutes, more...)
-	}
-	assert.Less(t, evening.Sum(minutes).Stalls(), 0.001)
+	assert.Less(t, evenings(t, c, 4).Stalls(), 0.001)
 }
 
 func TestAFloodOfRealVideoOnNodesOfOneSlotHarmsNobodyWhoIsLetIn(t *testing.T) {
 	c := realVideo(t, 30, bench.Fixed)
 	c.Slots, c.Steered, c.Ramp, c.Duration = 3, 0, 30*time.Second, 90*time.Second
-	var minutes []evening.Minute
-	for c.Seed = 1; c.Seed <= 30; c.Seed++ {
-		more, err := evening.Run(c)
-		require.NoError(t, err)
-		minutes = append(minutes, more...)
-	}
-	all := evening.Sum(minutes)
+	all := evenings(t, c, 30)
 	known.Excess(t, all.Late+all.Dropped, 0, 30) // first segments that were late or refused
 	known.Excess(t, all.Stalls(), 0.001, 0.03)
 }

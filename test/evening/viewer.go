@@ -212,7 +212,7 @@ func (v *viewer) request(r demand.Request, sent time.Duration) {
 	}
 	if v.CDN && r.Key.Index < v.Opened {
 		if v.starting && !v.seeks {
-			origin.Table.Opens(r, demand.Around(v.Library, r, false))
+			origin.Table.Opens(v.Time(), r, demand.Around(v.Library, r, false))
 		}
 		v.answered(r, sent, true, nil)
 		return

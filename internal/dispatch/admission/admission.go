@@ -84,7 +84,7 @@ type Controller struct {
 // New returns a controller that knows of no viewer.
 func New() *Controller {
 	return &Controller{
-		expected: expected{byTitle: map[media.TitleID][]*reservation{}, used: 1},
+		expected: expected{byTitle: map[media.TitleID][]*reservation{}, unseen: map[media.TitleID]int{}, used: 1},
 		streams:  streams{at: map[media.Key]stream{}, due: map[moment]int{}}, viewers: newViewers(), budget: budget{limit: 1, most: mostBooked, dearness: 1},
 	}
 }
@@ -113,7 +113,7 @@ func (c *Controller) Arrive(now time.Time, a *Arrival) {
 
 // Decide gives the verdicts that are ripe.
 func (c *Controller) Decide(now time.Time) (decisions []Decision) {
-	c.expected.expire(now)
+	c.expected.expire(now, c.beginUnseen)
 	for ; len(c.gathering) > 0 && now.Sub(c.gathering[0].At) >= gatherFor; c.gathering = c.gathering[1:] {
 		a := c.gathering[0]
 		if v := c.judge(now, a); v.Rungs == 0 {
@@ -156,6 +156,9 @@ func (c *Controller) give(now time.Time, a *Arrival, v wire.Verdict) {
 	}
 	if v.Refusal != wire.NoRoom {
 		c.shortfall.add(now, cost, v.Rungs, c.slotTime(c.Need()))
+	}
+	if v.Refusal == wire.NoSlots && !c.Quiet() {
+		c.budget.overflowed = now
 	}
 	if v.Rungs > 0 {
 		c.expect(now, a, cost.opening[v.Rungs-1], cost.adds[v.Rungs-1])

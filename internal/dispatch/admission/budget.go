@@ -9,9 +9,16 @@ import (
 
 // The bookings are a share of the slots, and so is the most that may be booked. That bound moves with viewers'
 // buffers. A newcomer holds nothing, and needs two segments in the time of one. Viewers with ample buffers can
-// bridge a little too much, since some leave all the time. journal/tickets.md has the values that lost.
+// bridge a little too much, since some leave all the time. journal/tickets.md and journal/overbooking.md
+// have the values that lost.
 const (
 	leastBooked, mostBooked = 0.45, 1.2
+	// safeShare is what may be booked without counting on anybody to leave. The rest is for wrong prices, and for faults.
+	safeShare = 0.9
+	// overflowMemory is how long after a refusal the cluster is taken to have more viewers coming than it can carry.
+	overflowMemory = 30 * time.Second
+	// Overbooking ends between these shares of the bookings that are deferred.
+	someDeferred, muchDeferred = 0.3, 0.5
 	// AmpleBuffer is the least that counts as ample.
 	AmpleBuffer = 3 * media.SegmentLength
 	// bridged is the most that viewers may need of the slots that survive a host, at their cheapest rungs. With
@@ -37,6 +44,8 @@ type budget struct {
 	limit     float64 // for new viewers' ladders; see limit.go
 	short     bool    // some viewers may have to give up quality
 	full      bool
+	// overflowed is when a busy cluster last refused a viewer.
+	overflowed time.Time
 	// These are the shares of the time in which viewers took every slot, just now and for longer.
 	saturation, lastingSaturation float64
 
@@ -68,8 +77,7 @@ func (c *Controller) Review(now time.Time) {
 	r.saturation += (saturated - r.saturation) / saturationMemory
 	r.lastingSaturation += (saturated - r.lastingSaturation) / lastingMemory
 	r.usualNeed += (r.need - r.usualNeed) / usualMemory
-	// Among few viewers, it may be long until the next one leaves.
-	ample := mostBooked - 1/float64(max(4, len(c.streams.at), int(c.Load.Slots)))
+	ample := c.mostWithAmpleBuffers(now)
 	// While slots idle, short buffers are not for want of them.
 	strain := c.strain() * ramp(r.saturation, 0, someSaturation)
 	r.most = ample - strain*(ample-leastBooked)
@@ -84,6 +92,20 @@ func (c *Controller) Review(now time.Time) {
 	firm := r.need - c.share(c.streams.steerable)
 	r.limit = min(c.ladderLimit(firm), c.limitAt(r.need, steerAt))
 	r.short = c.ladderLimit(r.need) < 1
+}
+
+// mostWithAmpleBuffers is the share of the slots that may be booked while no buffer is short.
+//
+// Overbooking bets that a peak will pass, and that shrinking buffers will stop it in time if not. Once viewers are
+// being refused, it is no peak, since each who leaves is replaced. And the buffers of those who still play saved
+// openings say nothing of whether the slots can carry them.
+func (c *Controller) mostWithAmpleBuffers(now time.Time) float64 {
+	if now.Sub(c.budget.overflowed) < overflowMemory {
+		return safeShare
+	}
+	// Among few viewers, it may be long until the next one leaves.
+	most := mostBooked - 1/float64(max(4, len(c.streams.at), int(c.Load.Slots)))
+	return most - (most-safeShare)*ramp(c.streams.deferred(), someDeferred, muchDeferred)
 }
 
 // Queueing reports whether viewers' work has mostly had to wait for slots in the last seconds.

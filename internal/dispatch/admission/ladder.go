@@ -43,13 +43,12 @@ type cost struct {
 }
 
 func (c *Controller) costOf(now time.Time, a *Arrival) (cost cost) {
-	crowd, _ := c.crowds.Get(now, a.Title.Base())
-	others := crowd.others(now)
-	cost.lite = scale(a.LitePrice, 1/(1+others))
+	sharing := c.sharingOf(now, a.Title)
+	cost.lite = scale(a.LitePrice, sharing.borne(1))
 	cost.bitPrice = c.bitPrice()
 	for top := range Whole {
 		for r, share := range shares[top][:top+1] {
-			price := float64(a.Prices[r]) / (1 + others*share)
+			price := float64(a.Prices[r]) * sharing.borne(share)
 			cost.adds[top] += time.Duration(share * price * a.Unsaved[r])
 			cost.alone[top] += time.Duration(share * float64(a.Prices[r]))
 			if a.Cold || a.Unsaved[r] > SlightShare {

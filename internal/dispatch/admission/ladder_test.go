@@ -224,17 +224,67 @@ func TestViewersWhoResumeOneTitleAtPlacesOfTheirOwnAreNoCrowd(t *testing.T) {
 	}
 }
 
-func TestViewersWhoAllComeBeforeAnyHasResumedAreNoCrowd(t *testing.T) {
-	const slots = 12
-	c, admitted := withSlots(slots), 0
-	for range 300 {
-		c.Arrive(began, &Arrival{Arrival: wire.Arrival{Title: "t", Number: 1, Unsaved: unsaved(0, 0, 0, 0), Cold: true}, At: began, Prices: listed})
+// crowdSlots can carry crowdFits viewers who share nothing.
+const crowdSlots, crowdFits = 12, 96
+
+// admittedOfACrowd counts how many get in of 300 viewers who come to one unsaved title at once. Each asks for its
+// first segment some way after its verdict, so many segments after the last one's.
+func admittedOfACrowd(apart uint32, way time.Duration, waits bool) (admitted int) {
+	const step = 10 * time.Millisecond
+	c := withSlots(crowdSlots)
+	for i := range uint64(300) {
+		a := wire.Arrival{Title: "t", Number: i + 1, Viewer: wire.ViewerID(i + 1), Unsaved: unsaved(0, 0, 0, 0), Cold: true, Waits: waits}
+		c.Arrive(began, &Arrival{Arrival: a, At: began, Prices: listed})
 	}
-	for _, d := range c.Decide(began.Add(gatherFor)) {
-		if d.Verdict.Rungs > 0 {
-			admitted++
+	asks := map[time.Time][]wire.ViewerID{}
+	for now := began; now.Sub(began) <= wire.AnswerWithin; now = now.Add(step) {
+		for _, viewer := range asks[now] {
+			key := media.Key{Title: "t", Index: uint32(viewer) * apart}
+			c.Begins(now, viewer, key, false)
+			c.Watch(now, Stream{Key: key.At(key.Index + 1), Price: listed[0]})
+			if apart > 0 {
+				c.Load.Starting += listed[0]
+			}
+		}
+		c.Load.Starting = max(0, c.Load.Starting-crowdSlots*step)
+		c.Review(now)
+		for _, d := range c.Decide(now) {
+			if d.Verdict.Rungs > 0 {
+				admitted++
+				asks[now.Add(way)] = append(asks[now.Add(way)], wire.ViewerID(d.Verdict.Number))
+			}
 		}
 	}
-	fit := int(slots * media.SegmentLength / listed[0])
-	known.Excess(t, admitted, fit, 300)
+	return admitted
+}
+
+func TestViewersWhoAllComeBeforeAnyHasResumedAreNoCrowd(t *testing.T) {
+	for _, way := range []time.Duration{20 * time.Millisecond, 200 * time.Millisecond} {
+		for _, waits := range []bool{false, true} {
+			assert.LessOrEqual(t, admittedOfACrowd(4, way, waits), crowdFits, "%s, %t", way, waits)
+		}
+	}
+}
+
+func TestSlowViewersWhoAllComeBeforeAnyHasResumedAreNoCrowd(t *testing.T) {
+	known.Excess(t, admittedOfACrowd(4, 600*time.Millisecond, true), crowdFits, 250)
+}
+
+func TestAllOfAPremiereGetInThoughNoneIsSeenToBegin(t *testing.T) {
+	for _, way := range []time.Duration{20 * time.Millisecond, 600 * time.Millisecond, time.Hour} {
+		for _, waits := range []bool{false, true} {
+			assert.Equal(t, 300, admittedOfACrowd(0, way, waits), "%s, %t", way, waits)
+		}
+	}
+}
+
+func TestAPremiereWhoseOpeningACDNHoldsBooksOnlyWhatItShares(t *testing.T) {
+	c := withSlots(24)
+	for viewer := wire.ViewerID(1); viewer <= 300; viewer++ {
+		c.Arrive(began, &Arrival{Arrival: wire.Arrival{Title: "t", Viewer: viewer}, At: began, Prices: listed})
+	}
+	for viewer := wire.ViewerID(1); viewer <= 300; viewer++ {
+		c.Opens(began, Stream{Key: media.Key{Title: "t", Index: 16}, In: 15, Viewer: viewer, Price: listed[3]})
+	}
+	assert.Less(t, c.Need(), 0.1)
 }

@@ -70,6 +70,9 @@ func (c *Controller) first(now time.Time, a inLine) (v wire.Verdict, ok bool) {
 	if wait > keptBusy/2 && waited < gatherFor { // it may be the first of many
 		return v, false
 	}
+	if c.awaitsSample(now, a) {
+		return v, false
+	}
 	// Those before it in line have been booked since it was judged.
 	afresh := c.judge(now, a.Arrival)
 	if afresh.Rungs == 0 {
@@ -118,7 +121,8 @@ func (c *Controller) credit(origins int) time.Duration {
 type expected struct {
 	all            []*reservation // oldest first
 	byTitle        map[media.TitleID][]*reservation
-	count          int // of those who hold any
+	unseen         map[media.TitleID]int // counts those who have yet to ask
+	count          int                   // of those who hold any
 	openings, adds time.Duration
 	// used is the share of them that lately did ask, so that a crawler of playlists holds next to nothing.
 	used float64
@@ -147,6 +151,10 @@ func (e *expected) add(r *reservation) {
 }
 
 func (e *expected) hold(r *reservation, sign int) {
+	e.unseen[r.title] += sign
+	if e.unseen[r.title] == 0 {
+		delete(e.unseen, r.title)
+	}
 	if r.opening > 0 {
 		e.count += sign
 	}
@@ -158,12 +166,14 @@ func (e *expected) end(r *reservation, used float64) {
 	e.used += (used - e.used) / 32
 }
 
-func (e *expected) expire(now time.Time) {
+// expire ends the old reservations, and tells unused of those whose viewers never asked.
+func (e *expected) expire(now time.Time, unused func(time.Time, media.TitleID)) {
 	for ; len(e.all) > 0 && now.Sub(e.all[0].given) > ExpectFor; e.all = e.all[1:] {
 		r := e.all[0]
 		if !r.asked {
 			r.asked = true // too late, if it does
 			e.end(r, 0)
+			unused(now, r.title)
 		}
 		e.byTitle[r.title] = e.byTitle[r.title][1:]
 		if len(e.byTitle[r.title]) == 0 {

@@ -27,7 +27,7 @@ type streams struct {
 	starting   time.Duration                   // the prices of those that have yet to play on
 	steerable  time.Duration                   // what steering could still take off their prices
 
-	failedTrials float64 // the share of the last ones; see trial.go
+	failedTrials failedTrials
 
 	// A new coordinator hears of each stream within a segment's length. Until then it counts on what its predecessor had.
 	inherited   float64 // slots
@@ -130,11 +130,8 @@ func audioPrice(plan *media.Plan) time.Duration {
 // Near is Watch for a viewer who has saved segments ahead. Many who fetch a segment never play on, so unless
 // its origin is sure of it, it costs nothing until it has come nearer.
 func (c *Controller) Near(now time.Time, next Stream, sure bool) {
-	old, share := c.streams.at[next.Key], 1.0
-	switch {
-	case !sure && old.Price == 0 && old.In <= next.In:
-		share = 0
-	case next.Viewer == 0:
+	old, share := c.streams.at[next.Key], 0.0
+	if sure || old.Price > 0 || next.In < old.In {
 		share = c.streams.try(now, &old.trial, &next)
 	}
 	next.Price, next.Least = scale(next.Price, share), scale(next.Least, share)
@@ -182,14 +179,23 @@ func (s *streams) expire(now time.Time) {
 	}
 }
 
+func (s *streams) total() (sum time.Duration) {
+	for _, price := range s.price {
+		sum += price
+	}
+	return sum
+}
+
+// deferred is the share of the bookings whose viewers have yet to reach an unsaved segment.
+func (s *streams) deferred() float64 {
+	total := s.total()
+	return float64(total-s.price[0]) / float64(max(1, total))
+}
+
 // strain is 0 while all viewers' buffers are ample, and 1 when all are empty. A viewer counts as empty while it waits
 // for its first segment, and after that only if it plays on. One of whom a new coordinator has yet to hear does not.
 func (c *Controller) strain() float64 {
-	var heard time.Duration
-	for _, price := range c.streams.price {
-		heard += price
-	}
-	all := max(1, heard, scale(media.SegmentLength, c.streams.inherited))
+	all := max(1, c.streams.total(), scale(media.SegmentLength, c.streams.inherited))
 	waiting := min(c.streams.starting, c.Load.Starting)
 	return min(1, float64(c.streams.unbuffered+waiting)/float64(all))
 }

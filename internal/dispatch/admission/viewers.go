@@ -120,7 +120,7 @@ func (c *Controller) Opens(now time.Time, s Stream) {
 	}
 	c.dropOpening(s.Viewer)
 	s.In = min(s.In, wire.Horizon)
-	s.Price = scale(s.Price, c.viewers.emerged)
+	s.Price = scale(s.Price, c.viewers.emerged*c.sharingOf(now, s.Key.Title).borne(1/float64(Whole)))
 	c.viewers.openings[s.Viewer] = stream{Stream: s, until: now.Add(openingLasts(s))}
 	c.streams.price[s.In] += s.Price
 }

@@ -37,6 +37,12 @@ func (p *playheads) follow(now time.Time, r *wire.Request) playhead.Estimate {
 	return p.table.Follow(now, r)
 }
 
+func (p *playheads) opens(now time.Time, r *wire.Request) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.table.Opens(now, r)
+}
+
 func (p *playheads) hangUp(now time.Time, r *wire.Request) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -50,6 +56,7 @@ func (in *Inbox) readRequest(now time.Time, from member.ID, r *wire.Request, ask
 		return asks
 	}
 	if r.Ask.Start == wire.Probes {
+		in.playheads.opens(now, r)
 		return in.readNearing(now, from, r, asks)
 	}
 	estimate := in.playheads.follow(now, r)

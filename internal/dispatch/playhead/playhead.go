@@ -25,6 +25,7 @@ type Table struct {
 	// All who have no ticket are like one such viewer. A ticket's latest request is not among the positions.
 	positions fading.Map[position, request]
 	latest    fading.Map[timeline, request]
+	openings  openings
 }
 
 // timeline is one viewer's video in whichever rung, or its audio, or its subtitles.
@@ -159,6 +160,11 @@ func (t *Table) recall(now time.Time, here position, restated bool) (judged requ
 		if gained <= media.SegmentLength && due.After(now) {
 			return request{index: here.index, at: now, due: due}, true
 		}
+	}
+
+	due, playedThrough := t.openings.leave(now, here)
+	if playedThrough {
+		return request{index: here.index, at: now, due: due}, true
 	}
 
 	judged = request{index: here.index, at: now, due: now, starts: true, afterHangUp: last.hungUp}

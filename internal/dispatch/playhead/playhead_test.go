@@ -92,3 +92,24 @@ func TestWhateverFollowsAHangUpIsAStart(t *testing.T) {
 		assert.Equal(t, wire.Starts, table.Follow(at(4), requestFor(index)).Start, "segment %d", index)
 	}
 }
+
+func TestTheFirstRequestAfterAnOpeningThatACacheMayHold(t *testing.T) {
+	unsure := Estimate{Start: wire.Unsure}
+	for name, c := range map[string]struct {
+		first fetch
+		want  Estimate
+	}{
+		"the cache held all of it":  {fetch{34, 15}, Estimate{Start: wire.Continues, Buffer: 26 * time.Second}},
+		"the cache held some of it": {fetch{14, 10}, Estimate{Start: wire.Continues, Buffer: 26 * time.Second}},
+		"a resume":                  {fetch{1, 8}, unsure},
+		"a seek far ahead":          {fetch{5, 15}, unsure},
+		"a seek past the opening":   {fetch{34, 16}, unsure},
+		"a player that waited":      {fetch{34, 0}, unsure},
+	} {
+		var table Table
+		playlist := requestFor(0)
+		playlist.In = 14
+		table.Opens(at(0), playlist)
+		assert.Equal(t, c.want, table.Follow(at(c.first.second), requestFor(c.first.index)), name)
+	}
+}

@@ -132,12 +132,23 @@ func rungsAfterReload(t *testing.T, atItsOwnNode bool, playingElsewhere ...wire.
 	return r.verdicts[0].Rungs
 }
 
-func TestACrawlerOfSavedSegmentsThatTakesTicketsShutsNobodyOut(t *testing.T) {
-	r := newRig(t, 3, 8)
-	for viewer := wire.ViewerID(1); viewer <= 300; viewer++ {
+// crawlOpenings takes a ticket for 25 titles a second, and fetches the saved first segment of each.
+func (r *rig) crawlOpenings(titles wire.ViewerID) {
+	for viewer := wire.ViewerID(1); viewer <= titles; viewer++ {
 		opening := wire.Ask{Key: key(fmt.Sprint("t", viewer), 0), Start: wire.Starts}
 		r.demand(1, &wire.Demand{Requests: []wire.Request{{Viewer: viewer, Ask: opening, In: 19}}})
 		r.pass(40 * time.Millisecond)
 	}
+}
+
+func TestACrawlerOfSavedSegmentsThatTakesTicketsShutsNobodyOut(t *testing.T) {
+	r := newRig(t, 3, 8)
+	r.crawlOpenings(300)
+	require.False(t, r.View(r.now).Full)
+}
+
+func TestACrawlerOfSavedSegmentsShutsNobodyOutAsItBegins(t *testing.T) {
+	r := newRig(t, 3, 8)
+	r.crawlOpenings(125)
 	known.Bug(t, "Should be false", func(t require.TestingT) { require.False(t, r.View(r.now).Full) })
 }

@@ -121,9 +121,11 @@ func (t *Table) hasCredit(price time.Duration) bool {
 }
 
 // Opens takes a viewer's request for the playlist of a rung. The key is that of its first segment.
-func (t *Table) Opens(r Request, s Surroundings) {
+func (t *Table) Opens(now time.Time, r Request, s Surroundings) {
 	if s.In > 0 {
-		t.tell(wire.Request{Viewer: r.Viewer, Ask: wire.Ask{Key: r.Key, Start: wire.Probes}, In: s.In})
+		opens := wire.Request{Viewer: r.Viewer, Ask: wire.Ask{Key: r.Key, Start: wire.Probes}, In: s.In}
+		t.playheads.Opens(now, &opens)
+		t.tell(opens)
 	}
 }
 

@@ -192,7 +192,7 @@ func (c *Client) Admit(ctx context.Context, title *media.Title, v Visitor) wire.
 // Opens is Table.Opens.
 func (c *Client) Opens(r Request) {
 	around := Around(c.Ledger, r, false)
-	c.locked(func(time.Time) { c.table.Opens(r, around) })
+	c.locked(func(now time.Time) { c.table.Opens(now, r, around) })
 }
 
 // HangUp is Table.HangUp.

@@ -48,15 +48,15 @@ func TestAStartOfAPlayerThatSkipsIsAnsweredInTime(t *testing.T) {
 	known.Bug(t, "Should be true", func(t require.TestingT) { require.True(t, answered) })
 }
 
-// The coordinator ranks such a viewer as if it held nothing, and so before those who really are running dry.
+// The coordinator would rank such a viewer as if it held nothing, and so before those who really are running dry.
 func TestAViewerWhoComesFromACDNsOpeningIsNoStart(t *testing.T) {
 	p, r := newAdmissionRig(wire.View{}), request()
 	r.Viewer, r.Admitted, r.Key.Index = 7, p.now, 0
-	p.Opens(r, demand.Surroundings{In: 15})
+	p.Opens(p.now, r, demand.Surroundings{In: 15})
 	p.pass(34 * time.Second)
 	r.Key.Index = 15
 	starts := p.Seen(p.now, r, demand.Surroundings{Ahead: 1})
-	known.Bug(t, "Should be false", func(t require.TestingT) { require.False(t, starts) })
+	require.False(t, starts)
 }
 
 func TestTheNextSegmentIsMadeAheadOnFullDisks(t *testing.T) {
