@@ -13,7 +13,9 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/operate/api"
+	"github.com/wick-cluster/wick/internal/operate/clusterfile"
 )
 
 // fakeNode is ready until the first change comes. From then on, it answers everything with a function.
@@ -108,4 +110,26 @@ func TestABackupThatIsCutShortIsNotAppendedTo(t *testing.T) {
 		return err
 	}), "cut short")
 	require.Equal(t, "half", written.String())
+}
+
+func TestAJoinGoesOnAtAnotherNodeIfTheFirstLeaves(t *testing.T) {
+	t.Parallel()
+	newcomers := []member.Member{{ID: 4, Host: "delta", PeerAddr: "127.0.0.1:8401", URL: "http://127.0.0.1:8400"}}
+	described := clusterfile.DescribeAll(newcomers)[0]
+	leaving := fakeNode(t, func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusServiceUnavailable) })
+	gone := fakeNode(t, func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) })
+	healthy := fakeNode(t, func(w http.ResponseWriter, r *http.Request) {
+		var reply any = api.Cluster{Version: int(member.Newest), Nodes: []api.Node{{Member: described}}}
+		if r.Method == http.MethodPost {
+			reply = described
+		}
+		assert.NoError(t, json.NewEncoder(w).Encode(reply))
+	})
+	client, cmd := api.New(leaving, "token"), joinCommand()
+	client.FailOver((&fallbacks{given: []string{leaving, gone, healthy}}).find)
+	cmd.SetContext(t.Context())
+	cmd.SetOut(io.Discard)
+	members, err := enrol(cmd, client, newcomers, nil)
+	require.NoError(t, err)
+	require.Equal(t, newcomers, members)
 }

@@ -2,12 +2,14 @@ package main
 
 import (
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
+	"github.com/stretchr/testify/assert"
 
 	"github.com/wick-cluster/wick/test/docs/generated"
 )
@@ -124,4 +126,25 @@ func writeRow(text *strings.Builder, cells ...string) {
 		text.WriteString("| " + strings.ReplaceAll(cell, "|", `\|`) + " ")
 	}
 	text.WriteString("|\n")
+}
+
+// The test above would pass with a generator that left something out.
+func TestTheReferenceNamesEveryCommandAndFlag(t *testing.T) {
+	text := manual(t, "commands.md")
+	var visit func(*cobra.Command)
+	visit = func(cmd *cobra.Command) {
+		if cmd.Hidden {
+			return
+		}
+		assert.True(t, strings.Contains(text, "`"+cmd.CommandPath()), "the page lacks %s", cmd.CommandPath())
+		cmd.LocalFlags().VisitAll(func(f *pflag.Flag) {
+			isNamed := regexp.MustCompile("--" + f.Name + "[` ]").MatchString(text)
+			isOnAnotherPage := f.Name == "token-in-clear"
+			assert.True(t, isNamed || isOnAnotherPage || f.Hidden, "the page lacks --%s of %s", f.Name, cmd.CommandPath())
+		})
+		for _, sub := range cmd.Commands() {
+			visit(sub)
+		}
+	}
+	visit(rootCommand())
 }

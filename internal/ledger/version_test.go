@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"bytes"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -43,4 +44,22 @@ func TestOnlyAnUpgradedMajorityMayRaiseTheVersionWithoutADeadMember(t *testing.T
 	apply(l.NoteBoot(2, 1002))
 	require.False(t, mayRaise(3))
 	require.True(t, mayRaise(2))
+}
+
+func TestTheVersionRisesAndIsKept(t *testing.T) {
+	f := oldCluster(t, member.Previous)
+	note, err := f.Encode(f.NoteBoot(1, 501))
+	require.NoError(t, err)
+	f.raw(note)
+	require.Equal(t, member.Previous, f.Version(), "an older node must be able to apply the note")
+	f.raw(encodeEntry(member.Version5, Command{}.entry()))
+	require.Equal(t, member.Newest, f.Reads(1), "a rise to less than a node reads forgets nothing")
+
+	f.raw(encodeEntry(member.Newest, Command{}.entry()))
+	f.raw(encodeEntry(member.Version5, Command{}.entry())) // which the rise overtook
+	require.Equal(t, member.Newest, f.Version())
+	replica := OpenMemory()
+	_, err = replica.Restore(bytes.NewReader(f.snapshot()))
+	require.NoError(t, err)
+	require.Equal(t, member.Newest, replica.Version())
 }

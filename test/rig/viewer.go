@@ -40,6 +40,7 @@ type Reply struct {
 	Size   int    // of the body
 	Digest media.Digest
 	Led    bool // a redirect was followed
+	Asks   int  // how many requests Get sent
 	Took   time.Duration
 	// slowest is the longest that one request took, of those that Get sent.
 	slowest time.Duration
@@ -69,6 +70,7 @@ func get(ctx context.Context, url string, keep bool) (r Reply) {
 			return Reply{URL: url, Err: err}
 		}
 		r.read(response, keep)
+		r.Asks++
 		r.slowest = max(r.slowest, time.Since(sent))
 		if r.Status != http.StatusServiceUnavailable || !bytes.Contains(r.Body, []byte("still being encoded")) {
 			break

@@ -27,6 +27,8 @@ type served map[string]string
 
 var reference = regexp.MustCompile(`(?m)^([^#\n].*)$|URI="(.*?)"`)
 
+func isOfFilm(at string) bool { return strings.HasPrefix(at, "/titles/film") }
+
 // own fetches a path's own content. While slots seem short, a title's playlist leads to a shorter one instead.
 // Only a segment of the film, which has large pictures, may take over 2.5 s and so be refused until it is made.
 func own(t *testing.T, n *rig.Node, at string) (reply rig.Reply) {
@@ -35,10 +37,8 @@ func own(t *testing.T, n *rig.Node, at string) (reply rig.Reply) {
 		if reply.Led {
 			time.Sleep(time.Second)
 		}
-		stillEncoding := reply.Status == http.StatusServiceUnavailable && strings.Contains(string(reply.Body), "not ready in time")
-		mayBeSlow := strings.HasPrefix(at, "/titles/film/")
-		if stillEncoding && mayBeSlow {
-			return false
+		if !isOfFilm(at) {
+			require.LessOrEqual(t, reply.Asks, 1, "%s was refused at first, and took %v", at, reply.Took)
 		}
 		return !reply.Led
 	})
@@ -51,7 +51,12 @@ func own(t *testing.T, n *rig.Node, at string) (reply rig.Reply) {
 
 // crawl fetches a playlist and all that it leads to, as far as keep allows.
 func (s served) crawl(t *testing.T, n *rig.Node, at string, keep func(string) bool) {
-	reply := own(t, n, at)
+	var reply rig.Reply
+	rig.Await(t, at+" is made", func() bool {
+		reply = own(t, n, at)
+		// Early releases refuse a slow encode in these words, after which rig.Get does not ask again.
+		return !isOfFilm(at) || !strings.Contains(string(reply.Body), "not ready in time")
+	})
 	require.NoError(t, reply.Err)
 	require.Equal(t, http.StatusOK, reply.Status, "%s: %.200s", at, reply.Body)
 	s[at] = reply.Digest.String()

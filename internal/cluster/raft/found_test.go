@@ -10,6 +10,7 @@ import (
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/cluster/raft/wal"
+	"github.com/wick-cluster/wick/internal/known"
 )
 
 // found writes the log of a founder as release 0.1 did: for every member, and with no name for the history.
@@ -91,5 +92,37 @@ func TestWipedFoundersWaitForLaterMembersThatNoFileNames(t *testing.T) {
 		s.cut(nil)
 		s.converge()
 		require.Equal(t, first, s.requireOneHistory())
+	})
+}
+
+func TestASecondFoundingEndsWhenALaterMemberCalls(t *testing.T) {
+	simulateFounding(t, 1, 7, func(s *sim) {
+		first := s.requireOneHistory()
+		founders := s.wipeFoundersOutOfReach()
+		s.crash(founders...)
+		second := &history{}
+		for _, id := range founders {
+			s.disks[id].machine.history = second
+		}
+		s.mu.Lock()
+		s.leaders = nil // the two histories share their epochs
+		s.mu.Unlock()
+		require.NoError(t, foundCluster(s.disks[1].fs, simDir, 1, s.members[:len(founders)]))
+		s.startFromFile(len(founders), founders...)
+		s.eventually(time.Minute, "a second founding", func() bool { return s.node(1).isReady() && s.node(2).isReady() && s.node(3).isReady() })
+
+		s.cut(nil)
+		time.Sleep(time.Minute)
+		for _, id := range s.all()[len(founders):] {
+			require.False(t, s.node(id).Superseded())
+			require.Equal(t, first, s.node(id).History())
+		}
+		runsApart := slices.ContainsFunc(founders, func(id member.ID) bool {
+			return s.node(id).History() != first && !s.node(id).Superseded()
+		})
+		if runsApart {
+			require.NotEmpty(t, s.node(1).Apart(), "the sides have met")
+		}
+		known.Bug(t, "it runs on", func(t require.TestingT) { require.False(t, runsApart, "it runs on") })
 	})
 }

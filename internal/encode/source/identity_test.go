@@ -169,6 +169,9 @@ func TestOtherSizeIsNeverRead(t *testing.T) {
 		p.put(nil) // which from a server may be a notice
 		_, err := open(t, newLibrary(t), record).ReadAt(make([]byte, 1), 3*mib)
 		require.ErrorContains(t, err, fmt.Sprint(len(content)))
+		if _, isFile := p.(path); isFile {
+			requireChanged(t, err)
+		}
 	})
 }
 

@@ -135,3 +135,22 @@ func TestBadSteeringIsAFault(t *testing.T) {
 		})
 	}
 }
+
+func TestOnlyAnUnsavedStartIsAFault(t *testing.T) {
+	t.Parallel()
+	c := shortRun()
+	c.Viewers, c.Session, c.Switches, c.Ramp, c.Duration = 0, 100*time.Hour, 0, 0, 5*time.Second
+	c.Premiere = Premiere{Viewers: 1, Title: "t0"}
+	rec := runAgainst(t, c, func(_ int, w http.ResponseWriter, r *http.Request) bool {
+		if !benchtest.IsSegment(r) {
+			return false
+		}
+		w.Header().Set("X-Wick-Saved", "no")
+		w.Header().Set("Cache-Control", "no-store")
+		w.Header().Set("ETag", `"`+media.Sum([]byte(r.URL.Path)).String()+`"`)
+		return send(w, r.URL.Path)
+	})
+	require.Len(t, rec.Faults, 1)
+	assert.Equal(t, record.UnsavedStart, rec.Faults[0].Kind)
+	assert.Greater(t, len(rec.Unsaved), 1)
+}

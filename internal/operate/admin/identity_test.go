@@ -258,7 +258,15 @@ func TestAListingAirsNoRestrictedFilm(t *testing.T) {
 			s := newShelf(t, map[string]string{master: "harbour", "/library/open.mp4": "open"})
 			s.must(api.Catalog{}, sourceRow("cms-1", master)+"open,/library/open.mp4\n")
 			restrict(s, "cms-1", master)
-			result := s.must(api.Catalog{Replace: true, Undelete: true, SkipBad: true}, listing(s))
+			rows := listing(s)
+			result, err := s.try(api.Catalog{Replace: true, Undelete: true}, rows)
+			isOverALivingTitle := mistake == "a new export" && restriction != "deleted"
+			if isOverALivingTitle || mistake == "another title's name" {
+				require.ErrorContains(t, err, "file of title cms-1", "%s, %s", restriction, mistake)
+				assert.Equal(t, map[string]string{"open": "open"}, s.onAir(), "%s, %s", restriction, mistake)
+				result, err = s.try(api.Catalog{Replace: true, Undelete: true, SkipBad: true}, rows)
+			}
+			require.NoError(t, err, "%s, %s", restriction, mistake)
 			assert.Equal(t, map[string]string{"open": "open"}, s.onAir(), "%s, %s", restriction, mistake)
 			assert.Contains(t, fmt.Sprint(result.Notes, result.LeftOut), "cms-1", "%s, %s", restriction, mistake)
 		}

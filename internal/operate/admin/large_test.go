@@ -15,6 +15,7 @@ import (
 	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/ledger/commit"
+	"github.com/wick-cluster/wick/internal/media"
 	"github.com/wick-cluster/wick/internal/operate/api"
 )
 
@@ -198,4 +199,17 @@ func TestALargeChangeNamesATitleThatALaterPartLeftAlone(t *testing.T) {
 	f.onceSealed(func() { assert.NoError(t, f.client.Delete(t.Context(), ids[2000:])) })
 	requireLost(t, f.client.Warm(t.Context(), ids), ids[2000])
 	require.Len(t, f.leader.Settings(ledger.WarmPrefix), 2000)
+}
+
+func TestALargeDeletionSkipsNoReplacedTitleUnsaid(t *testing.T) {
+	csv, ids := manyTitles(2001)
+	f, last := newFollower(t), ids[2000]
+	f.mustImport(t, csv)
+	f.onceSealed(func() {
+		id := media.TitleID(last)
+		f.mustCommit(t, ledger.Command{Titles: []media.Title{{ID: id.At(2), Plan: media.StandInPlan(time.Minute, media.StandIn{})}}})
+		f.mustCommit(t, ledger.Command{Delete: []ledger.Deletion{{ID: id}}})
+	})
+	requireLost(t, f.client.Delete(t.Context(), ids), last)
+	require.Equal(t, 1, f.leader.TitleCount())
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wick-cluster/wick/internal/encode/recipe"
+	"github.com/wick-cluster/wick/internal/known"
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/media"
 	"github.com/wick-cluster/wick/internal/operate/api"
@@ -243,4 +244,35 @@ func TestADeletionDoesNotYieldToLaterKeys(t *testing.T) {
 	place := f.place(t)
 	f.mustSend(t, "POST /catalog/protect", protectWith("1"))
 	require.Equal(t, http.StatusOK, f.sendAt(t, place, "DELETE /titles/film", "").Code)
+}
+
+func TestALateChangeOfADateBeatsNoImportThatBeganAfterIt(t *testing.T) {
+	const expired = "id,duration,available_until\nfilm,10,2020-01-01\n"
+	for route, body := range map[string]string{
+		"PATCH /titles/film": `{"available_until": "2099-01-01"}`,
+		"PUT /titles/film":   `{"available_until": "2099-01-01", "duration": 10}`,
+	} {
+		f := newFollower(t)
+		f.mustImport(t, "id,duration\nfilm,10\n")
+		earlier := f.place(t)
+		f.onCommit.Store(new(func() { assert.Equal(t, http.StatusOK, f.sendAt(t, earlier, route, body).Code, route) }))
+		reply := f.send(t, "POST /catalog", expired)
+		require.Equal(t, http.StatusOK, reply.Code, route)
+		state := f.mustTitle(t, "film").State
+		if state != api.Expired {
+			require.Contains(t, reply.Body.String(), `"overtaken":["film"]`, route)
+		}
+		known.Bug(t, `actual *: "available"`, func(t require.TestingT) { require.Equal(t, api.Expired, state) })
+	}
+}
+
+func TestABareCreationOfATokenThatIsHeldUpUndoesNoRevocation(t *testing.T) {
+	f := newFollower(t)
+	f.onCommit.Store(new(func() {
+		f.mustSend(t, "POST /tokens/cms", "")
+		f.mustSend(t, "DELETE /tokens/cms", "")
+	}))
+	f.send(t, "POST /tokens/cms", "")
+	tokens := f.send(t, "GET /tokens", "").Body.String()
+	known.Bug(t, `should not contain "cms"`, func(t require.TestingT) { require.NotContains(t, tokens, "cms") })
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/dispatch/wire"
+	"github.com/wick-cluster/wick/internal/known"
 	"github.com/wick-cluster/wick/internal/media"
 	"github.com/wick-cluster/wick/internal/serve/demand"
 	"github.com/wick-cluster/wick/internal/storage/room"
@@ -223,14 +224,16 @@ func TestADeclaredStartIsJudgedByItsOwnTicket(t *testing.T) {
 }
 
 // startAfterWaitingForRoom has a viewer wait 2 s for admission, and gives the time from its coming until it is refused a segment
-// whose encode is slow. It asks for that at the same node, or at another.
-func startAfterWaitingForRoom(t *testing.T, sameNode bool) (refusedAfter time.Duration) {
+// whose encode is slow. It asks for that at the same node, or at another. Only from cluster version 8 on does its ticket state the wait.
+func startAfterWaitingForRoom(t *testing.T, sameNode, ticketStatesIt bool) (refusedAfter time.Duration) {
 	p, r := newAdmissionRig(wire.View{Credit: time.Minute, Room: room.Outlook{Closed: true}}), request()
 	r.Viewer, r.Admitted = 7, p.now
 	p.Admit(p.now, title, wire.Arrival{Title: title.ID, Viewer: r.Viewer, Unsaved: wire.Unsaved{1, 1, 1, 1}, Cold: true, Waits: true},
 		func(v wire.Verdict) {
 			require.Equal(t, wire.Verdict{Rungs: whole.Rungs, Delayed: true}, v)
-			r.Delayed = p.now.Sub(r.Admitted)
+			if ticketStatesIt {
+				r.Delayed = p.now.Sub(r.Admitted)
+			}
 		})
 	p.pass(2*time.Second - demand.TickEvery)
 	p.view.Room.Closed = false
@@ -248,11 +251,11 @@ func startAfterWaitingForRoom(t *testing.T, sameNode bool) (refusedAfter time.Du
 }
 
 func TestAWaitForRoomCountsTowardsAStartsTime(t *testing.T) {
-	require.Less(t, startAfterWaitingForRoom(t, true), 3*time.Second)
+	require.Less(t, startAfterWaitingForRoom(t, true, true), 3*time.Second)
 }
 
 func TestAWaitForRoomCountsAtAnotherNodeToo(t *testing.T) {
-	require.Less(t, startAfterWaitingForRoom(t, false), 3*time.Second)
+	require.Less(t, startAfterWaitingForRoom(t, false, true), 3*time.Second)
 }
 
 func TestAWaitThroughAnElectionCountsTowardsAStartsTime(t *testing.T) {
@@ -266,4 +269,8 @@ func TestAWaitThroughAnElectionCountsTowardsAStartsTime(t *testing.T) {
 		p.Hear(p.now, &wire.Answers{Epoch: epoch, Verdicts: []wire.Verdict{{Number: 1, Rungs: 1}}})
 		require.Equal(t, wire.Verdict{Number: 1, Rungs: 1, Delayed: want}, got)
 	}
+}
+
+func TestAWaitForRoomCountsDuringAnUpgradeToo(t *testing.T) {
+	known.Excess(t, startAfterWaitingForRoom(t, true, false), 3*time.Second, 4500*time.Millisecond)
 }

@@ -136,19 +136,10 @@ func (c archived) objects() []string {
 	return slices.DeleteFunc(slices.Collect(maps.Keys(c.bucket.List(c.t.Name()+"/"))), func(key string) bool { return strings.Contains(key, "/.") })
 }
 
-// recallAll watches every segment, and again each that is slow to return, since a recall is not repeated unasked.
+// recallAll watches every segment once, which must bring it back.
 func (c archived) recallAll() {
 	for i, s := range c.segments {
 		c.watch(member.ID(1+i%3), s)
-	}
-	giveUp := time.Now().Add(patience)
-	for i, s := range c.segments {
-		for polls := 1; c.Record(s).Evicted() && time.Now().Before(giveUp); polls++ {
-			time.Sleep(poll)
-			if polls%400 == 0 {
-				c.watch(member.ID(1+i%3), s)
-			}
-		}
 	}
 	c.awaitHealth()
 }

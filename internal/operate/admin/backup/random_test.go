@@ -99,7 +99,7 @@ func (s *story) decide() {
 	title := storyTitles[s.random.IntN(len(storyTitles))]
 	id := media.TitleID(title)
 	newest := s.live.current(s.t, id)
-	switch choice := s.random.IntN(18); {
+	switch choice := s.random.IntN(20); {
 	case newest == nil || choice < 3:
 		s.importFilm(id, s.newPlan(id), s.toss())
 	case choice < 4:
@@ -370,7 +370,7 @@ func tell(t *testing.T, seed uint64) {
 	s.live.must(t, ledger.Command{Settings: []ledger.Setting{ledger.Switch(ledger.PrewarmPaused, true)}})
 	s.access(ledger.PrewarmPaused, true) // all copies have this in their past
 	s.copies = []storyCopy{s.copy()}
-	for range 75 {
+	for range 85 {
 		s.step()
 		s.check()
 	}
