@@ -16,7 +16,10 @@ Cells are stalls / viewers refused, in %, from `test/evening`. Players keep thei
 | at most 100% until requests queue | 0.73 / 61 | 1.14 / 40 | 0.077 / 37 | 48% |
 | 95% until then, and 90% after a refusal | 0.016 / 69 | 0.18 / 43 | 0.001 / 44 | 25% |
 | 90% until then, and 80% after a refusal | 0 / 71 | 0.057 / 47 | 0.003 / 50 | 9% |
-| **90% after a refusal, or while half of the bookings are for later** | 0.010 / 67 | 0.21 / 43 | under 0.02 | 28% |
+| 90% after a refusal, or while half of the bookings are for later | 0.010 / 67 | 0.21 / 43 | under 0.02 | 28% |
+| **the same, once refusals have gone on for 6 s** | under 0.1 | 0.32 | under 0.02 | 28% |
+
+One refusal was too little. On real processes, a burst of 120 starts then left short ladders behind it, with room to spare. See `TestOnlyRefusalsThatGoOnEndOverbooking`.
 
 I first thought that overbooking should wait until requests queue. But ladders shorten by shares of the bound, so the queue never formed: a standard evening left a fifth of its slots idle while viewers lost quality.
 

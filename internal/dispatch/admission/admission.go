@@ -158,7 +158,7 @@ func (c *Controller) give(now time.Time, a *Arrival, v wire.Verdict) {
 		c.shortfall.add(now, cost, v.Rungs, c.slotTime(c.Need()))
 	}
 	if v.Refusal == wire.NoSlots && !c.Quiet() {
-		c.budget.overflowed = now
+		c.budget.overflow.renew(now)
 	}
 	if v.Rungs > 0 {
 		c.expect(now, a, cost.opening[v.Rungs-1], cost.adds[v.Rungs-1])

@@ -17,6 +17,8 @@ const (
 	safeShare = 0.9
 	// overflowMemory is how long after a refusal the cluster is taken to have more viewers coming than it can carry.
 	overflowMemory = 30 * time.Second
+	// leastOverflow is longer than a burst takes to be answered.
+	leastOverflow = streamFor
 	// Overbooking ends between these shares of the bookings that are deferred.
 	someDeferred, muchDeferred = 0.3, 0.5
 	// AmpleBuffer is the least that counts as ample.
@@ -44,13 +46,26 @@ type budget struct {
 	limit     float64 // for new viewers' ladders; see limit.go
 	short     bool    // some viewers may have to give up quality
 	full      bool
-	// overflowed is when a busy cluster last refused a viewer.
-	overflowed time.Time
+	overflow  overflow
 	// These are the shares of the time in which viewers took every slot, just now and for longer.
 	saturation, lastingSaturation float64
 
 	dearness float64 // the average price of the arrivals' lowest rungs, over the standard one's
 	arrivals int     // in that average
+}
+
+// overflow is a spell in which a busy cluster has refused viewers again and again.
+type overflow struct{ first, last time.Time }
+
+func (o *overflow) renew(now time.Time) {
+	if now.Sub(o.last) >= overflowMemory {
+		o.first = now
+	}
+	o.last = now
+}
+
+func (o *overflow) lasts(now time.Time) bool {
+	return now.Sub(o.last) < overflowMemory && o.last.Sub(o.first) >= leastOverflow
 }
 
 // Wait is how long all slots would take for the requests that wait for one.
@@ -96,11 +111,11 @@ func (c *Controller) Review(now time.Time) {
 
 // mostWithAmpleBuffers is the share of the slots that may be booked while no buffer is short.
 //
-// Overbooking bets that a peak will pass, and that shrinking buffers will stop it in time if not. Once viewers are
+// Overbooking bets that a peak will pass, and that shrinking buffers will stop it in time if not. Once viewers keep
 // being refused, it is no peak, since each who leaves is replaced. And the buffers of those who still play saved
 // openings say nothing of whether the slots can carry them.
 func (c *Controller) mostWithAmpleBuffers(now time.Time) float64 {
-	if now.Sub(c.budget.overflowed) < overflowMemory {
+	if c.budget.overflow.lasts(now) {
 		return safeShare
 	}
 	// Among few viewers, it may be long until the next one leaves.

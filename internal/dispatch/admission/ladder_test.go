@@ -288,3 +288,16 @@ func TestAPremiereWhoseOpeningACDNHoldsBooksOnlyWhatItShares(t *testing.T) {
 	}
 	assert.Less(t, c.Need(), 0.1)
 }
+
+func TestOnlyRefusalsThatGoOnEndOverbooking(t *testing.T) {
+	for span, isBurst := range map[time.Duration]bool{2 * time.Second: true, 10 * time.Second: false} {
+		c := withSlots(35)
+		c.budget.need, c.budget.full = 1.2, true
+		for _, now := range []time.Time{began, began.Add(span)} {
+			c.Arrive(now, &Arrival{Arrival: wire.Arrival{Title: "t", Number: 1, Unsaved: unsaved(0, 0, 0, 0), Cold: true}, At: now, Prices: listed})
+			require.Equal(t, wire.NoSlots, c.Decide(now.Add(gatherFor))[0].Verdict.Refusal)
+		}
+		c.Review(began.Add(span + time.Second))
+		assert.Equal(t, isBurst, c.refuseAt() > 1, span)
+	}
+}
