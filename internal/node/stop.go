@@ -19,10 +19,8 @@ const (
 	// lastCall lets connections that were just accepted send their requests, which a server
 	// that is shutting down would drop.
 	lastCall = 50 * time.Millisecond
-	// replyGrace is how long replies that are under way get when the node stops for good. One that its viewer
-	// keeps reading gets up to longestStop, which the shipped units and the chart wait for.
-	replyGrace  = 10 * time.Second
-	longestStop = 5 * time.Minute
+	// replyGrace is how long replies that are under way get when the node stops for good.
+	replyGrace = 10 * time.Second
 	// changeGrace is how long a restart waits for operators' changes, which it can't hand over.
 	changeGrace = 5 * time.Second
 )
@@ -80,10 +78,8 @@ func (n *node) handOver(server *origin.Server) {
 
 // drain ends the replies that are under way.
 func (n *node) drain(server *origin.Server) {
-	ctx, cancel := context.WithTimeout(context.Background(), longestStop)
+	ctx, cancel := context.WithTimeout(context.Background(), replyGrace)
 	defer cancel()
-	ctx, end := server.WhileRepliesAreRead(ctx, replyGrace)
-	defer end()
 	server.AwaitReplies(ctx)
 	n.closePort()
 	time.Sleep(lastCall)

@@ -88,26 +88,6 @@ func TestAReplyUnderWayOutlastsARestartAndAStop(t *testing.T) {
 	rig.Await(t, "the node ends", func() bool { return !node.Running() })
 }
 
-func TestAStopWaitsForAViewerWhoKeepsReading(t *testing.T) {
-	rig.Parallel(t)
-	c := rig.Up(t, rig.Options{BytesScale: 4, Flags: []string{"--public"}})
-	node := c.Nodes[0]
-	reply, err := slowReader.Get(node.URL + rig.Path(c.NewTitle()) + "?CMCD=bl%3D20000")
-	require.NoError(t, err)
-	defer reply.Body.Close()
-	require.Equal(t, ok, reply.StatusCode)
-
-	require.NoError(t, syscall.Kill(node.ProcessID(), syscall.SIGTERM))
-	for range 140 { // a third of it in 14 s
-		_, err := io.CopyN(io.Discard, reply.Body, reply.ContentLength/420)
-		require.NoError(t, err)
-		time.Sleep(100 * time.Millisecond)
-	}
-	_, err = io.Copy(io.Discard, reply.Body)
-	require.NoError(t, err)
-	rig.Await(t, "the node ends", func() bool { return !node.Running() })
-}
-
 func TestAFailedCheckHangsUpOnTheFrontsRequests(t *testing.T) {
 	rig.Parallel(t)
 	c := rig.Up(t, rig.Options{Flags: []string{"--public"}})

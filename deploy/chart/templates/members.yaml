@@ -19,8 +19,6 @@ spec:
       annotations: {{ toJson .Values.members.podAnnotations }}
     spec:
       {{- include "wick.pod" . | nindent 6 }}
-      # A member waits up to 5 minutes for slow viewers who keep reading.
-      terminationGracePeriodSeconds: 310
       nodeSelector: {{ toJson .Values.members.nodeSelector }}
       tolerations: {{ toJson .Values.members.tolerations }}
       {{- with .Values.members.topologyKey }}

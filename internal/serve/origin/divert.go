@@ -161,12 +161,10 @@ func (c *handoverState) noteSending() {
 	}
 }
 
-func (c *handoverState) hasSlowReply() bool { return c.isSendingSince(time.Now().Add(-slowReply)) }
-
-func (c *handoverState) isSendingSince(at time.Time) bool {
+func (c *handoverState) hasSlowReply() bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.busy && !c.sending.IsZero() && !c.sending.After(at)
+	return c.busy && !c.sending.IsZero() && time.Since(c.sending) >= slowReply
 }
 
 // keep takes the bytes that a write did not send. It returns the write's error, unless that came from the diversion.

@@ -20,53 +20,15 @@ func (s *Server) AwaitChanges(ctx context.Context) {
 	}
 }
 
-func (s *Server) connections() []net.Conn {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return slices.Collect(maps.Keys(s.conns))
-}
-
-// WhileRepliesAreRead gives the context for a stop. It lasts for one period, and then for as long as a reply that began
-// by the end of that is read at half of the slowest rate that clients are allowed. So a slow viewer gets its whole
-// segment, and a client that has stopped reading, or keeps asking, does not hold the node.
-func (s *Server) WhileRepliesAreRead(ctx context.Context, period time.Duration) (context.Context, context.CancelFunc) {
-	ctx, cancel := context.WithCancel(ctx)
-	beganBy, least := time.Now().Add(period), uint64(period.Seconds()*slowestRate/2)
-	go func() {
-		defer cancel()
-		for isRead := true; isRead; {
-			before := s.takenOfReplies(beganBy)
-			if !sleep.For(ctx, period) {
-				return
-			}
-			isRead = false
-			for socket, taken := range s.takenOfReplies(beganBy) {
-				isRead = isRead || taken >= before[socket]+least
-			}
-		}
-	}()
-	return ctx, cancel
-}
-
-// takenOfReplies gives bytesTaken for each connection that is sending a reply which began by some time.
-func (s *Server) takenOfReplies(beganBy time.Time) map[*conn]uint64 {
-	taken := map[*conn]uint64{}
-	for _, c := range s.connections() {
-		socket, ok := socketOf(c)
-		if ok && socket.isSendingSince(beganBy) {
-			taken[socket] = bytesTaken(socket.TCPConn)
-		}
-	}
-	return taken
-}
-
 // AwaitReplies serves on until ctx ends, or until the replies that are under way now have ended.
 //
 // The front takes a closed port for a dead node, and drops whatever it has yet to pass on. That includes a
 // reply that this node has written in full, and that lies in the sockets' buffers. So the node closes its half
 // of each such connection, and waits for the front to close the other, which it does once it has read all.
 func (s *Server) AwaitReplies(ctx context.Context) {
-	open := s.connections()
+	s.mu.Lock()
+	open := slices.Collect(maps.Keys(s.conns))
+	s.mu.Unlock()
 	for {
 		open = slices.DeleteFunc(open, s.letGo)
 		if len(open) == 0 || !sleep.For(ctx, drainPoll) {

@@ -92,18 +92,3 @@ func sendSome(socket int, from content, offset int64) (int, error) {
 	}
 	return 0, errors.ErrUnsupported
 }
-
-// bytesTaken is how much of what was sent the other end has acknowledged, or 0 if the connection is closed.
-func bytesTaken(tcp *net.TCPConn) (taken uint64) {
-	raw, err := tcp.SyscallConn()
-	if err != nil {
-		return 0
-	}
-	_ = raw.Control(func(fd uintptr) {
-		info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO)
-		if err == nil {
-			taken = info.Bytes_acked
-		}
-	})
-	return taken
-}

@@ -14,8 +14,6 @@ func limitStall(*net.TCPConn, time.Duration) {}
 
 func limitUnsent(*net.TCPConn, int) {}
 
-func bytesTaken(*net.TCPConn) uint64 { return 0 }
-
 func createUnnamed(dir string) (*os.File, error) { return createAndUnlink(dir) }
 
 const sendsDirectly = false
