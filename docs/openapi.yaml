@@ -969,6 +969,7 @@ components:
         saved_bytes: {type: integer, format: int64, description: Of one copy.}
         health: {$ref: '#/components/schemas/Health'}
         unconfirmed: {type: array, items: {type: string}, description: 'Lists, during an upgrade, the nodes of the last release that have not said that they have the change. One that is cut off goes on without it. Only a rotation of the admin token has this: other changes then get 503.'}
+        unsettled: {type: string, description: 'Says why a rotation of the admin token must be repeated, with the new token, before it is final.'}
     Cluster:
       type: object
       description: 'The full picture: the status, and every node.'
@@ -1730,6 +1731,7 @@ components:
       description: Part of the answer to a takedown or a revocation.
       properties:
         unconfirmed: {type: array, items: {type: string}, description: 'Lists, during an upgrade, the nodes of the last release that have not said that they have the change. One that is cut off goes on without it. Only a rotation of the admin token has this: other changes then get 503.'}
+        unsettled: {type: string, description: 'Says why a rotation of the admin token must be repeated, with the new token, before it is final.'}
     Webhook:
       type: object
       description: An address that is told of changes to titles.

@@ -47,6 +47,7 @@ func remoteCommand(cmd *cobra.Command, run func(cmd *cobra.Command, args []strin
 		if err == nil {
 			var unconfirmed error
 			client.OnUnconfirmed = func(nodes []string) { unconfirmed = api.NotConfirmedBy(nodes) }
+			client.OnUnsettled = func(why string) { unconfirmed = errors.New(why) }
 			err = run(cmd, args, client)
 			err = cmp.Or(err, unconfirmed)
 		}

@@ -6,10 +6,10 @@
 
 **Cause.** They yielded only to a history that named theirs as its parent.
 
-**Fix.** A founding comes before every recovery. So a node in a founding's history stops when any recovered one tells it that it was removed.
+**Fix.** A founding comes before every recovery. So a node in a founding's history stops when a recovered one that has a leader tells it that it was removed. At first any recovered node's word would do. An independent test of the fix, by a model, then stopped a sound cluster with one node of an abandoned recovery.
 
-**Test.** `TestAMajorityThatWasGivenUpStopsThoughTheRecoveryKeptNoLedger`.
+**Test.** `TestAMajorityThatWasGivenUpStopsThoughTheRecoveryKeptNoLedger` and `TestOneNodeOfAnAbandonedRecoveryStopsNobody`.
 
-**Cost.** None that we know of.
+**Cost.** If a majority of an abandoned recovery starts again, it stops the cluster that went on.
 
 **Still open.** Two recoveries that share no ledger have no order: `TestAMajorityThatWasGivenUpStopsThoughItWasOnceRecoveredItself`. If each yielded to the other, a forgotten node could stop the live cluster. Nodes also hear nothing once the secret or all the addresses have changed.

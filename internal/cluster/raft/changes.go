@@ -38,7 +38,8 @@ func (n *Node) Joining() []member.ID { return slices.Clone(n.membership().Joinin
 // TellMembers sends the membership to a node that was removed, which then stops.
 func (n *Node) TellMembers(removed member.ID) {
 	if r := n.membership(); r.known() {
-		n.send(removed, &message{Kind: kindKnown, Membership: r, Reject: true})
+		leader, _ := n.Leader()
+		n.send(removed, &message{Kind: kindKnown, Node: leader, Membership: r, Reject: true})
 	}
 }
 

@@ -142,7 +142,8 @@ func (n *Node) accepts(from member.ID, m *message) bool {
 	}
 	// Nodes that a recovery gave up may be a majority of their own history, and have a leader. They hear no append of the other.
 	recoveredFromOwn := theirs.Parent == own && theirs.Fork > 0
-	followsFounding := theirs.ID.Recovered() && !own.Recovered() // even if it kept no ledger, or is not the first recovery
+	// A founding comes before any recovery, even one that kept no ledger. But one with no leader may have been abandoned.
+	followsFounding := theirs.ID.Recovered() && !own.Recovered() && m.Node != member.None
 	isLater := recoveredFromOwn || followsFounding
 	toldRemoved := m.Kind == kindKnown && m.Reject
 	if !ok && isLater && toldRemoved {

@@ -219,19 +219,23 @@ func TestAMajorityThatWasGivenUpStopsOnceItHearsOfTheRecovery(t *testing.T) {
 	})
 }
 
-// giveUpMajorityFromNothing recovers n4 and n5 on empty folders, and has n4 answer the other three.
-func (s *sim) giveUpMajorityFromNothing() {
+// giveUpMajorityFromNothing recovers n4 and n5 on empty folders, starts some of them, and has n4 answer the other three.
+func (s *sim) giveUpMajorityFromNothing(started ...member.ID) {
 	s.commit(5)
 	s.converge()
 	givenUp := s.all()[:3]
 	s.crash(4, 5)
-	s.cut(func(_, to member.ID) bool { return to == 4 }) // it takes no message from nodes that it has revoked
-	s.wipe(4)
-	d := s.disks[4]
-	require.NoError(s.t, d.fs.MkdirAll(simDir, 0o700))
-	require.NoError(s.t, acceptLoss(d.fs, simDir, 4, s.members[3:], 0, member.NewHistory(true)))
-	s.start(4)
-	time.Sleep(time.Second)
+	s.cut(func(from, to member.ID) bool { return from <= 3 && to > 3 }) // they take no message from nodes that they have revoked
+	recovered, itsLog := member.NewHistory(true), &history{}
+	for _, id := range s.all()[3:] {
+		s.wipe(id)
+		d := s.disks[id]
+		d.machine.history = itsLog
+		require.NoError(s.t, d.fs.MkdirAll(simDir, 0o700))
+		require.NoError(s.t, acceptLoss(d.fs, simDir, id, s.members[3:], 0, recovered))
+	}
+	s.start(started...)
+	time.Sleep(10 * time.Second)
 	for _, id := range givenUp {
 		s.node(4).TellMembers(id)
 	}
@@ -240,7 +244,7 @@ func (s *sim) giveUpMajorityFromNothing() {
 
 func TestAMajorityThatWasGivenUpStopsThoughTheRecoveryKeptNoLedger(t *testing.T) {
 	simulateRunning(t, 1, 5, func(s *sim) {
-		s.giveUpMajorityFromNothing()
+		s.giveUpMajorityFromNothing(4, 5)
 		for _, id := range s.all()[:3] {
 			require.True(t, s.node(id).Superseded(), id)
 		}
@@ -256,7 +260,16 @@ func TestAMajorityThatWasGivenUpStopsThoughItWasOnceRecoveredItself(t *testing.T
 			require.NoError(t, writeLineage(s.disks[id].fs, simDir, earlier))
 		}
 		s.start(s.all()...)
-		s.giveUpMajorityFromNothing()
+		s.giveUpMajorityFromNothing(4, 5)
 		known.Bug(t, "Should be true", func(t require.TestingT) { require.True(t, s.node(1).Superseded()) })
+	})
+}
+
+func TestOneNodeOfAnAbandonedRecoveryStopsNobody(t *testing.T) {
+	simulateRunning(t, 1, 5, func(s *sim) {
+		s.giveUpMajorityFromNothing(4)
+		for _, id := range s.all()[:3] {
+			require.False(t, s.node(id).Superseded(), id)
+		}
 	})
 }

@@ -21,7 +21,7 @@ const givenUp = member.None
 // endEvery is how often the leader looks for leases of former members that have ended.
 const endEvery = time.Second
 
-// earlierSetting holds the longest lease that a backup or a disk has shown from before a history.
+// earlierSetting holds the longest lease that a backup or a disk has shown, and that the ledger had lost.
 func earlierSetting(h member.History) string { return "earlier-read-lease/" + h.String() }
 
 func earlierLength(l *ledger.Ledger, h member.History) (time.Duration, ledger.Setting) {
@@ -31,13 +31,27 @@ func earlierLength(l *ledger.Ledger, h member.History) (time.Duration, ledger.Se
 	return length, noted
 }
 
-// NoteEarlierLength gives the command which says that the nodes that a recovery gave up may have leases of
-// some length. It reports false if takedowns allow for that already.
+// NoteEarlierLength gives the command which says that nodes may have leases of a length that the ledger had
+// lost. Those are the nodes that a recovery gave up, and any member that has been silent since.
+// It reports false if takedowns allow for that already.
 func NoteEarlierLength(l *ledger.Ledger, h member.History, length Length) (_ ledger.Command, isNews bool) {
 	known, noted := earlierLength(l, h)
 	longer := ledger.Setting{Name: noted.Name, Value: []byte(length.Longest().String())}
-	isNews = h.GaveUpNodes() && length.Longest() > max(known, min(DefaultLength, LengthIn(l).Longest()))
+	isNews = length.Longest() > max(known, min(DefaultLength, LengthIn(l).Longest()))
 	return ledger.Command{If: []ledger.Setting{noted}, Settings: []ledger.Setting{longer}}, isNews
+}
+
+// earlierLengthInForce is zero once all leases of that length are recorded as ended.
+func (k *Keeper) earlierLengthInForce() time.Duration {
+	if _, ended := k.Ledger.Setting(k.endedSetting(givenUp)); ended {
+		return 0
+	}
+	length, _ := earlierLength(k.Ledger, k.Consensus.History())
+	return length
+}
+
+func (k *Keeper) earlierLeases() map[member.ID]time.Duration {
+	return k.grants.unrenewed(k.earlierLengthInForce(), k.Consensus.History().GaveUpNodes())
 }
 
 // endedSetting names the node's last boot too, since a recovered cluster may give its id out again.
@@ -83,6 +97,9 @@ func (k *Keeper) keepEndingLeases(ctx context.Context) {
 
 func (k *Keeper) endLeases(ctx context.Context) error {
 	former := k.formerHolders()
+	if k.earlierLengthInForce() > 0 && !slices.Contains(former, givenUp) {
+		former = append(former, givenUp)
+	}
 	if len(former) == 0 || k.Ledger.AwaitsRestore(k.Consensus.History()) { // whose backup may know of a longer lease
 		return nil
 	}
@@ -98,7 +115,8 @@ func (k *Keeper) endLeases(ctx context.Context) error {
 	}
 	var cmd ledger.Command
 	for _, id := range former {
-		if leases.Left[id] == 0 && !k.isMember(id) {
+		othersMayHoldOne := id == givenUp && len(k.earlierLeases()) > 0
+		if leases.Left[id] == 0 && !k.isMember(id) && !othersMayHoldOne {
 			cmd.Settings = append(cmd.Settings, ledger.Switch(names[id], true))
 		}
 	}

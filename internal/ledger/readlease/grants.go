@@ -76,10 +76,20 @@ func (g *grants) begin(epoch member.Epoch, possibleHolders []member.ID, length t
 	}
 }
 
-func (g *grants) age() time.Duration {
+// unrenewed gives what would be left of a lease of some length, for each node that has not asked in this epoch.
+func (g *grants) unrenewed(length time.Duration, gaveUpNodes bool) map[member.ID]time.Duration {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	return time.Since(g.began)
+	left, rest := map[member.ID]time.Duration{}, withDrift(length)-time.Since(g.began)
+	if gaveUpNodes && rest > 0 {
+		left[givenUp] = rest
+	}
+	for id, granted := range g.byNode {
+		if granted.process == 0 && rest > 0 {
+			left[id] = rest
+		}
+	}
+	return left
 }
 
 func (g *grants) add(to holder) {
@@ -201,9 +211,8 @@ func (k *Keeper) listLeases(ctx context.Context) (leaseList, error) {
 	if err != nil {
 		return leaseList{}, err
 	}
-	earlier, _ := earlierLength(k.Ledger, k.Consensus.History())
-	if left := withDrift(earlier) - k.grants.age(); left > list.Left[givenUp] {
-		list.Left[givenUp] = left
+	for id, left := range k.earlierLeases() {
+		list.Left[id] = max(list.Left[id], left)
 	}
 	// A rise of the length must not revive a lease that is recorded as ended.
 	maps.DeleteFunc(list.Left, func(id member.ID, _ time.Duration) bool {

@@ -62,3 +62,31 @@ func TestALateBackupWithALongerLeaseHasGivenUpNodesWaitedForAgain(t *testing.T) 
 		require.Zero(t, c.takeDown(routine), "they are waited for only once")
 	})
 }
+
+func TestALongerLeaseThatTheLedgerHadLostCountsForASilentMember(t *testing.T) {
+	simulate(t, member.Newest, func(t *testing.T, c *cluster) {
+		long := Length{Current: 10 * DefaultLength}
+		c.cut(5)
+		began := time.Now()
+		c.elect(2)
+		time.Sleep(2 * DefaultLength)
+		note, isNews := NoteEarlierLength(c.nodes[2].Ledger, c.history, long)
+		require.True(t, isNews)
+		c.commit(note)
+		c.takeDown(withdrawal)
+		require.GreaterOrEqual(t, time.Since(began), long.Current)
+
+		time.Sleep(2 * endEvery)
+		c.elect(3)
+		require.Less(t, c.takeDown(revocation), DefaultLength+tolerance, "it is waited for only once")
+	})
+}
+
+func TestALongerLeaseThatTheLedgerHadLostDelaysNothingIfEveryMemberAnswers(t *testing.T) {
+	simulate(t, member.Newest, func(t *testing.T, c *cluster) {
+		note, _ := NoteEarlierLength(c.nodes[2].Ledger, c.history, Length{Current: time.Hour})
+		c.commit(note)
+		c.elect(2)
+		require.Less(t, c.takeDown(withdrawal), time.Second)
+	})
+}

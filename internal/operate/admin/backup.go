@@ -211,7 +211,8 @@ func (d *decider) backupKey(r *http.Request) backup.Key {
 // restoreReadLease takes over a backup's longer lease, unless the ledger has a length of its own.
 // A node that was left out of a recovery may still hold such a lease, and takedowns must wait for it.
 func (h *backupHandler) restoreReadLease(ctx context.Context, backup *ledger.Ledger) error {
-	if backup.AwaitsRestore(h.Consensus.History()) { // it is from before the recovery
+	_, hasLength := h.Ledger.Setting(ledger.ReadLease)
+	if isBeforeRecovery := backup.AwaitsRestore(h.Consensus.History()); isBeforeRecovery || !hasLength {
 		if err := h.merger.noteEarlierLease(ctx, readlease.LengthIn(backup)); err != nil {
 			return err
 		}

@@ -12,6 +12,7 @@ import (
 	"github.com/wick-cluster/wick/internal/cluster/peer"
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/ledger/merge"
+	"github.com/wick-cluster/wick/internal/ledger/readlease"
 	"github.com/wick-cluster/wick/internal/operate/admin/backup"
 	"github.com/wick-cluster/wick/internal/operate/api"
 	"github.com/wick-cluster/wick/internal/sleep"
@@ -85,10 +86,12 @@ func (m *merger) mergeDisk(ctx context.Context, file *decisions.File) error {
 			return err
 		}
 		err := file.MergeInto(m.Ledger, func(source merge.Source, old bool) error {
-			if err := m.noteEarlierLease(ctx, file.LeaseLength()); err != nil {
-				return err
-			}
 			source.Awaited = m.awaitsRestore()
+			if isLost := file.LeaseLength().Longest() > readlease.LengthIn(m.Ledger).Longest(); isLost || source.Awaited {
+				if err := m.noteEarlierLease(ctx, file.LeaseLength()); err != nil {
+					return err
+				}
+			}
 			return m.mergeFile(ctx, merging{Source: source, unrecorded: old})
 		})
 		if errors.Is(err, errLookAgain) {

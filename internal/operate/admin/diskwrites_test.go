@@ -32,3 +32,11 @@ func TestATakedownThatOnlyOneDiskHasActsButFails(t *testing.T) {
 	mended.Store(true)
 	f.mustSend(t, "PATCH /titles/film", withdrawal)
 }
+
+func TestARotationThatOnlyOneDiskHasStillGivesTheNewToken(t *testing.T) {
+	f := newFollower(t)
+	f.handler.merger.callPeer = func(context.Context, member.ID, string, any, any) error { return errors.New("no space left") }
+	reply := f.serve(t.Context(), "POST /token/rotate", strings.NewReader(`{"grace": 0}`))
+	require.Contains(t, reply.Body.String(), `"token":`)
+	require.Regexp(t, `"unsettled":".*1 of the 2 disks`, reply.Body.String())
+}

@@ -55,7 +55,7 @@ func (h *leaseHandler) setReadLeaseLength(r *http.Request, req api.ReadLease) (a
 	return req, nil
 }
 
-// noteEarlierLease has takedowns allow for a length that a backup or a disk knows, if a recovery gave nodes up.
+// noteEarlierLease has takedowns allow for a length that a backup or a disk knows.
 func (m *merger) noteEarlierLease(ctx context.Context, length readlease.Length) error {
 	for {
 		cmd, isNews := readlease.NoteEarlierLength(m.Ledger, m.Consensus.History(), length)

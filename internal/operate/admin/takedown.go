@@ -61,7 +61,8 @@ func (t *takedowns) onceTheRestHolds(ctx context.Context, refused error) error {
 func (t *takedowns) onceItHolds(ctx context.Context, reply any) (any, error) {
 	unconfirmed, err := t.awaitTakedown(ctx)
 	_, hasNewToken := reply.(api.Token) // without which the caller may be unable to repeat anything
-	if hasNewToken && len(unconfirmed.Nodes) > 0 {
+	if hasNewToken && err != nil {
+		unconfirmed.Unsettled = err.Error()
 		return joined{reply, unconfirmed}, nil
 	}
 	if err != nil {

@@ -33,6 +33,8 @@ type Client struct {
 	Patience time.Duration
 	// OnUnconfirmed, if set, hears during an upgrade of the old nodes that may not have a takedown or a revocation yet.
 	OnUnconfirmed func(nodes []string)
+	// OnUnsettled, if set, hears why a rotation of the admin token is not final yet.
+	OnUnsettled func(why string)
 
 	server, token         string
 	place, idempotencyKey string
@@ -127,6 +129,8 @@ func (c *Client) Call(ctx context.Context, method, path string, request, reply a
 		err := c.into(reply)(io.TeeReader(body, &text))
 		if json.Unmarshal(text.Bytes(), &lacking) == nil && len(lacking.Nodes) > 0 {
 			c.OnUnconfirmed(lacking.Nodes)
+		} else if lacking.Unsettled != "" && c.OnUnsettled != nil {
+			c.OnUnsettled(lacking.Unsettled)
 		}
 		return err
 	})
@@ -137,6 +141,8 @@ type Unconfirmed struct {
 	// Nodes lists, during an upgrade, the nodes of the last release that have not said that they have the change.
 	// One that is cut off goes on without it. Only a rotation of the admin token has this: other changes then get 503.
 	Nodes []string `json:"unconfirmed,omitempty"`
+	// Unsettled says why a rotation of the admin token must be repeated, with the new token, before it is final.
+	Unsettled string `json:"unsettled,omitempty"`
 }
 
 // NotConfirmedBy fails a takedown that nodes of release 0.4 may lack. They hold no read lease, so no wait would
