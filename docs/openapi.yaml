@@ -226,7 +226,7 @@ paths:
       operationId: deleteTitles
       tags: [Many titles at once]
       summary: Deletes titles, or revisions that have been replaced, for good
-      description: It needs `Wick-Place`. Every id is checked first, and a failure leaves all of them deleted or none. `ID~lost` names the revisions that a recovery lost, once the title has been imported again. It takes the admin token, or one with the role `titles`. It answers once the change holds on every node, so allow it a minute.
+      description: It needs `Wick-Place`. Every id is checked first, and a failure leaves all of them deleted or none. It takes the admin token, or one with the role `titles`. It answers once the change holds on every node, so allow it a minute.
       parameters:
         - {$ref: '#/components/parameters/place'}
         - {$ref: '#/components/parameters/idempotencyKey'}

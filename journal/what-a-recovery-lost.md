@@ -1,6 +1,6 @@
 # What a recovery lost
 
-Five known issues came from one thing: the cluster goes on without knowing what a lost ledger had. One has a fix, one has part of one, and three have no whole one.
+Five known issues came from one thing: the cluster goes on without knowing what a lost ledger had. One has part of a fix, one had a fix that was undone, and three have no whole one.
 
 ## A deleted title, and a revision that the deletion never saw
 | option | why not |
@@ -16,9 +16,19 @@ I first did so for any backup. An older test showed the price: a backup that sha
 |---|---|
 | Erase every unknown track with the last old revision | The lost one may be the newest, and a later backup would put it on air with no copies. Nor did `delete film~1` ask for that. |
 | Only report them | The wait could then never succeed, and the drain would still be refused. |
-| **A deletion of its own, which counts only if the media were decided after the loss** | Chosen. Nothing that was lost can follow such a decision, so any backup would add the lost revision as an old one. |
+| A deletion of its own, which counts only if the media were decided after the loss | Built, and [undone](bugs/deleting-old-revisions-erased-a-newer-master.md). I had guessed that any backup would then add the lost revision as an old one. |
 
-I first took "decided in this ledger" for "decided after the loss". A stale surviving ledger has its own decisions too, so a recovery now notes where it ended. A return to snapshots leaves no such note. There the import and the deletion must share a term.
+I first took "decided in this ledger" for "decided after the loss". A stale surviving ledger has its own decisions too, so I had a recovery note where it ended. A return to snapshots leaves no such note, so there the import and the deletion had to share a term.
+
+That still erased masters that nobody had deleted. I weighed three narrower forms, and built none:
+
+| option | why not |
+|---|---|
+| Act only in the term of the deletion | It spares later imports, but not a lost revision that a backup puts on air. An election would also end the deletion unsaid. |
+| Count only an import that went on air | The backup may have deleted that very content, and then has only the lost revision to offer. The first revision, imported again, is the usual case. |
+| Act only on other histories | Histories have no order. After a return to snapshots, a disk's other history may be the later one. |
+
+So a lost revision stays until its whole title is deleted, or a restore gives it a number. A sound fix would show the operator the lost tracks, and delete them by name.
 
 ## What can't be fixed
 Each proof gives two pasts that leave the cluster with the same bytes, and call for different answers.

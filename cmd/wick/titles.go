@@ -98,11 +98,6 @@ An ID such as film~1 deletes only that revision, which must have been replaced.`
 				return err
 			}
 		}
-		if old {
-			if err := deleteLostRevisions(cmd.Context(), client, awaited); err != nil {
-				return err
-			}
-		}
 		fmt.Fprintf(cmd.OutOrStdout(), "Deleted %s.\n", count(len(ids), noun))
 		for _, node := range gone {
 			if err := client.ForgetLostFolders(cmd.Context(), node); err != nil {
@@ -140,18 +135,6 @@ func oldRevisions(ctx context.Context, client *api.Client, ids []string, notes i
 		}
 	}
 	return old, last, nil
-}
-
-// deleteLostRevisions has a request of its own, which a node of an earlier release answers with 404.
-func deleteLostRevisions(ctx context.Context, client *api.Client, titles []string) error {
-	var ids []string
-	for _, id := range titles {
-		ids = append(ids, id+api.LostRevisions)
-	}
-	if err := client.Delete(ctx, ids); !api.HasStatus(err, http.StatusNotFound) {
-		return err
-	}
-	return nil
 }
 
 // awaitDeletion waits until all is erased that can be. It fails only for what is left of the given titles.

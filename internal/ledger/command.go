@@ -47,7 +47,7 @@ type Command struct {
 	// Growth, if set, has it refused unless the catalogue has room for its new titles.
 	Growth *Growth `cbor:"82,keyasint,omitempty"`
 	// Orphans are the names of tracks that a disk has stored and the ledger does not know. Those of titles that are
-	// deleted whole, or whose lost revisions are, are marked as deleted too.
+	// deleted whole are marked as deleted too.
 	Orphans []media.TitleID `cbor:"70,keyasint,omitempty"`
 
 	// Merge is a piece of a backup, or of a disk's file.

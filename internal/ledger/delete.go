@@ -24,8 +24,6 @@ const eraseStep = 2048
 type Deletion struct {
 	ID    media.TitleID `cbor:"1,keyasint"`
 	Whole bool          `cbor:"2,keyasint,omitempty"`
-	// Lost deletes only the title's old revisions that the ledger has lost. See lost.go.
-	Lost bool `cbor:"3,keyasint,omitempty"`
 }
 
 func (d *catalogTxn) deleteTitles(deletions []Deletion, result *Result) error {
@@ -50,9 +48,6 @@ func (d *catalogTxn) deleteTitle(deletion Deletion, result *Result) error {
 	id := deletion.ID
 	if err := checkID(id); err != nil {
 		return refuse(id, err)
-	}
-	if deletion.Lost {
-		return d.deleteLost(id)
 	}
 	l, err := listingOf(d, id)
 	if err != nil {

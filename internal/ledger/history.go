@@ -20,18 +20,3 @@ func (l *Ledger) AwaitsRestore(h member.History) bool {
 func Reopen(h member.History) Setting {
 	return Setting{Name: reopened, Value: appendNumbers(nil, uint64(h))}
 }
-
-const recoveredAt = "recovered-at"
-
-// EndRecovery is Reopen, with a note of where in the log the recovery ended. It gives nothing outside recovery mode.
-func (l *Ledger) EndRecovery(h member.History) []Setting {
-	if !l.AwaitsRestore(h) {
-		return nil
-	}
-	return []Setting{Reopen(h), {Name: recoveredAt, Value: appendNumbers(nil, uint64(l.Applied()))}}
-}
-
-// recoveredAt is zero if no recovery is known.
-func (s *state) recoveredAt() member.LogIndex {
-	return member.LogIndex((&fields{rest: s.settings[recoveredAt]}).number())
-}

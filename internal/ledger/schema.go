@@ -15,7 +15,6 @@ import (
 const (
 	spaceAiring     = 'A' // catalogue id -> airExceptions
 	spaceFiles      = 'F' // catalogue id -> the ids of its deleted revisions' files
-	spaceLost       = 'L' // catalogue id -> LostDeletion
 	spaceName       = 'N' // a decision's number -> the first eight bytes of its nonce, once that has left the ring
 	spaceTally      = 'a' // the one tally, which starts with the cluster's version
 	spaceBoot       = 'b' // node -> boot, index of its note, index voided

@@ -64,7 +64,7 @@ type sweep map[byte]cursor
 // newSweep opens the spaces in the order in which a title comes and goes.
 func newSweep(db store) (sweep, error) {
 	s := sweep{}
-	for _, space := range []byte{spaceAiring, spaceListing, spaceTitle, spaceDeleted, spaceSpent, spaceTombstones, spaceFiles, spaceLost, spaceMerged, spaceDisputed, spaceSwitch, spaceNonce, spaceName} {
+	for _, space := range []byte{spaceAiring, spaceListing, spaceTitle, spaceDeleted, spaceSpent, spaceTombstones, spaceFiles, spaceMerged, spaceDisputed, spaceSwitch, spaceNonce, spaceName} {
 		c, err := db.open([]byte{space}, []byte{space + 1})
 		if err != nil {
 			return nil, errors.Join(err, s.close())

@@ -149,16 +149,14 @@ func (d *catalogTxn) markDeleted(id media.TitleID) {
 	d.change.Deleted = true
 }
 
-// deleteOrphanTracks marks the tracks that only a lost ledger knew, if an operator has deleted those or the whole title.
+// deleteOrphanTracks marks the tracks that only a lost ledger knew, of titles that an operator has deleted whole.
 func (d *catalogTxn) deleteOrphanTracks(names []media.TitleID) error {
 	if len(names) > 0 {
 		d.erasing = maps.Clone(d.erasing)
 	}
 	for _, name := range names {
-		titleState, stateErr := titleStateOf(d, name.Base())
-		_, lostAreDeleted, lostErr := d.get(idKey(spaceLost, name.Base()))
-		err, unwanted := errors.Join(stateErr, lostErr), titleState.Ended || lostAreDeleted
-		if err == nil && unwanted {
+		titleState, err := titleStateOf(d, name.Base())
+		if err == nil && titleState.Ended {
 			err = d.deleteUnknownTracks([]media.TitleID{name})
 		}
 		if err != nil {

@@ -81,9 +81,6 @@ func (c Command) Needs() member.Version {
 	if c.Merge != nil && slices.ContainsFunc(c.Merge.Titles, hasFieldsOfVersion7) {
 		version = max(version, member.Version7)
 	}
-	if slices.ContainsFunc(c.Delete, func(d Deletion) bool { return d.Lost }) {
-		version = member.Version8
-	}
 	for _, next := range c.Then {
 		version = max(version, next.Needs())
 	}

@@ -8,10 +8,8 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
-	"strings"
 	"time"
 
-	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/encode/recipe"
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/media"
@@ -128,9 +126,6 @@ func (h *changeHandler) deleteTitle(ctx context.Context, id string, cmd *ledger.
 		}
 		cmd.Settings = append(cmd.Settings, h.Ledger.RetryErasures()...)
 	}
-	if base, isLost := strings.CutSuffix(id, api.LostRevisions); isLost {
-		return h.deleteLostRevisions(ctx, base, cmd)
-	}
 	title, known, err := h.catalog.lookUp(asked)
 	if !known && err == nil {
 		err = h.catalog.noTitle(id)
@@ -159,14 +154,6 @@ func (h *changeHandler) deleteTitle(ctx context.Context, id string, cmd *ledger.
 	}
 	cmd.Delete = append(cmd.Delete, ledger.Deletion{ID: title.ID, Whole: whole})
 	return nil
-}
-
-func (h *changeHandler) deleteLostRevisions(ctx context.Context, id string, cmd *ledger.Command) error {
-	title, err := h.catalog.findWholeTitle(ctx, id)
-	if err == nil && h.Ledger.Has(member.Version8) {
-		cmd.Delete = append(cmd.Delete, ledger.Deletion{ID: title.ID.Base(), Lost: true})
-	}
-	return err
 }
 
 // outlived reports whether only a lost ledger knew a title, or a revision that was replaced. A failed read counts as no.

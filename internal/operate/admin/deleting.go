@@ -82,13 +82,9 @@ func (h *deletionHandler) deleting(own *ledger.Archive) (*api.Deleting, error) {
 		return nil, nil
 	}
 	named := slices.Sorted(slices.Values(append(stuck, erasing...)))
-	err := h.Ledger.EachDeleted(func(id media.TitleID, serial uint64) {
+	return left, h.Ledger.EachDeleted(func(id media.TitleID, serial uint64) {
 		if _, isNamed := slices.BinarySearch(named, id); isNamed || serial > cleared {
 			left.Revisions++
 		}
 	})
-	if left.Working { // perhaps only on lost revisions, which nobody can count
-		left.Revisions = max(left.Revisions, 1)
-	}
-	return left, err
 }

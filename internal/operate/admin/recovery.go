@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
+	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/operate/admin/backup"
 	"github.com/wick-cluster/wick/internal/operate/admin/roster"
 	"github.com/wick-cluster/wick/internal/operate/api"
@@ -74,7 +75,7 @@ func (h *recoveryHandler) reopen(r *http.Request) (api.None, error) {
 		h.Log.Error("some evicted segments may lack their records: to search again, make a backup and restore it", "error", err)
 	}
 	h.Log.Warn("the operator has no backup, so the cluster serves what its ledger allows")
-	return api.None{}, h.set(r.Context(), h.Ledger.EndRecovery(h.Consensus.History())...)
+	return api.None{}, h.set(r.Context(), ledger.Reopen(h.Consensus.History()))
 }
 
 // revokeOthers ends the certificates of the nodes that a founding or a recovery has left out. No surviving

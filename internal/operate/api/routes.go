@@ -57,7 +57,6 @@ var (
 	DiscardStaged = route[IDs, IDs]("discardStaged", "POST /catalog/discard", takesTitlesDown)
 	// DeleteTitles deletes titles, or revisions that have been replaced, for good. It needs `Wick-Place`.
 	// Every id is checked first, and a failure leaves all of them deleted or none.
-	// `ID~lost` names the revisions that a recovery lost, once the title has been imported again.
 	DeleteTitles = route[IDs, IDs]("deleteTitles", "POST /catalog/delete", takesTitlesDown)
 	// GetDeletions says what is left of deleted titles. The last copy and record are gone when `revisions` is 0.
 	// That leaves out any `lost_folders`, which no wait would clear.

@@ -274,9 +274,6 @@ type RestoreResult struct {
 	Reopened bool `json:"reopened,omitempty"` // the cluster had waited for it
 }
 
-// LostRevisions follows a title's id in a deletion, to name the old revisions that the ledger has lost.
-const LostRevisions = "~lost"
-
 // Error is the body of every refusal.
 type Error struct {
 	Status    int    `json:"status"`

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"maps"
 	"slices"
 	"time"
 
@@ -96,17 +95,10 @@ func (s *Service) eraseArchived(ctx context.Context, view *clusterView, a ledger
 	if err != nil {
 		return err
 	}
-	lost, err := s.cfg.Ledger.LostDeletions(done, s.cfg.Copies.History())
-	if err != nil {
-		return err
-	}
-	if a.Cleared != ledger.Borrowed {
-		toSearch = slices.AppendSeq(toSearch, maps.Keys(lost))
-	}
 	began := time.Now()
 	left := s.cfg.Archive.Erase(ctx, a, erasures)
 	if left.Reason == "" {
-		if err := s.reportArchivedOrphans(ctx, a, toSearch, lost); err != nil {
+		if err := s.reportArchivedOrphans(ctx, a, toSearch); err != nil {
 			for _, id := range toSearch {
 				left.Add(id, err)
 			}

@@ -21,23 +21,12 @@ func (s *Service) reportOrphans(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	lost, err := l.LostDeletions(cleared, s.cfg.Copies.History())
-	if err != nil {
-		return err
-	}
-	for id := range lost {
-		deleted[id] = true
-	}
-	book := s.cfg.Copies.Provenance
-	return s.markOrphans(ctx, book.Stored(func(id media.TitleID) bool { return deleted[id] }), lost, book.IsUnproven)
+	return s.markOrphans(ctx, s.cfg.Copies.Provenance.Stored(func(id media.TitleID) bool { return deleted[id] }))
 }
 
-// lostDeletions has the titles whose lost revisions an operator has deleted.
-type lostDeletions = map[media.TitleID]ledger.LostDeletion
-
-// reportArchivedOrphans does the same for a folder of the archive. Ledgers that went back to
+// reportArchivedOrphans does the same for a folder of the archive that is in use. Ledgers that went back to
 // snapshots keep their folder, and have forgotten some of its tracks.
-func (s *Service) reportArchivedOrphans(ctx context.Context, folder ledger.Archive, titles []media.TitleID, lost lostDeletions) error {
+func (s *Service) reportArchivedOrphans(ctx context.Context, folder ledger.Archive, titles []media.TitleID) error {
 	if len(titles) == 0 {
 		return nil
 	}
@@ -45,19 +34,14 @@ func (s *Service) reportArchivedOrphans(ctx context.Context, folder ledger.Archi
 	if err != nil {
 		return err
 	}
-	return s.markOrphans(ctx, stored, lost, func(media.TitleID) bool { return !s.cfg.Archive.InUse(folder.Folder) })
+	return s.markOrphans(ctx, stored)
 }
 
-func (s *Service) markOrphans(ctx context.Context, stored []media.TitleID, lost lostDeletions, isOfEarlierHistory func(name media.TitleID) bool) error {
+func (s *Service) markOrphans(ctx context.Context, stored []media.TitleID) error {
 	l := s.cfg.Ledger
 	isOrphan := func(name media.TitleID) bool {
-		if _, known, err := l.Title(name); known || err != nil || l.Deleted(name) {
+		if l.Deleted(name) {
 			return false
-		}
-		deletion, asked := lost[name.Base()]
-		isOld := deletion.ThisHistoryToo || isOfEarlierHistory(name)
-		if asked && isOld {
-			return true
 		}
 		state, err := l.TitleState(name)
 		return err == nil && state.Ended

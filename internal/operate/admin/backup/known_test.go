@@ -50,16 +50,6 @@ func TestABackupsDeletionReachesARevisionThatItNeverSaw(t *testing.T) {
 	known.Bug(t, "it is back", func(t require.TestingT) { require.Nil(t, title, "it is back") })
 }
 
-func TestARevisionThatSnapshotsLostIsDeletedAfterAnElectionToo(t *testing.T) {
-	c := empty().must(t, replaceWith(first))
-	back := c.rolledBack(t, c.snapshot(t)).must(t, replaceWith(second))
-	back.term++
-	back.must(t, ledger.Command{Delete: []ledger.Deletion{{ID: "a", Lost: true}}})
-	deletions, err := back.LostDeletions(0, back.origin.History)
-	require.NoError(t, err)
-	known.Bug(t, "they stay", func(t require.TestingT) { require.True(t, deletions["a"].ThisHistoryToo, "they stay") })
-}
-
 func TestADisksPromotionIsMergedInMidUpgrade(t *testing.T) {
 	lost := ofVersion6().must(t, replaceWith(first)).must(t, stage(second, first))
 	next := lost.recovered(t, lost.snapshot(t))

@@ -66,8 +66,7 @@ func (s state) mayDrain(id member.ID) Refusal {
 	if titles != "" {
 		titles = ", such as " + titles
 	}
-	return refuse("%s has copies from before a recovery, whose titles are not back%s: restore, import or delete those first, or stop it and remove it by force. "+
-		`If you have imported them since, run "wick catalog delete --old-revisions" on them`, id, titles)
+	return refuse("%s has copies from before a recovery, whose titles are not back%s: restore, import or delete those first, or stop it and remove it by force", id, titles)
 }
 
 func (s state) maySpare(id member.ID) Refusal {
