@@ -70,7 +70,7 @@ and revocations. If there is no backup, say so with --no-backup, now or later.`,
 				return err
 			}
 			if noBackup {
-				return reopen(ctx, out, nodes[i], nodes)
+				return reopen(cmd, nodes[i], nodes)
 			}
 			fmt.Fprintf(out, "The cluster is recovered already. It %s.\n", awaitsRestore)
 			return nil
@@ -89,7 +89,7 @@ and revocations. If there is no backup, say so with --no-backup, now or later.`,
 			return err
 		}
 		if noBackup {
-			return reopen(ctx, out, best, nodes)
+			return reopen(cmd, best, nodes)
 		}
 		if remains, err := best.Client.Remains(ctx); err == nil && !remains.AwaitsRestore {
 			fmt.Fprintln(out, "The cluster serves again.")
@@ -124,12 +124,20 @@ func revokeOthers(ctx context.Context, found *survey.Survey, through *survey.Nod
 	return err
 }
 
-// reopen returns once every node that is ready serves media.
-func reopen(ctx context.Context, out io.Writer, through *survey.Node, nodes []*survey.Node) error {
+// reopen returns once every node that is ready serves media. The cluster first lists its archive, which may be of
+// any size, so that has no time limit.
+func reopen(cmd *cobra.Command, through *survey.Node, nodes []*survey.Node) error {
 	through.Client.Patience = patience
-	if err := through.Client.Reopen(ctx); err != nil {
+	result, err := through.Client.Reopen(cmd.Context())
+	if err != nil {
 		return err
 	}
+	out := cmd.OutOrStdout()
+	if result.Unsearched != "" {
+		fmt.Fprintf(out, "Some archived segments may not be found: %s. Mend that, make a backup, and restore it.\n", result.Unsearched)
+	}
+	ctx, cancel := context.WithTimeout(cmd.Context(), recoverTimeout)
+	defer cancel()
 	for _, n := range nodes {
 		err := poll(ctx, func() error {
 			ctx, cancel := context.WithTimeout(ctx, probeTimeout)

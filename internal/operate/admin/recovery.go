@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"context"
 	"net/http"
 	"slices"
 
@@ -66,16 +67,23 @@ func (h *recoveryHandler) acceptLoss(r *http.Request, req api.MembersRequest) (a
 	return api.None{}, nil
 }
 
-// reopen takes the operator's word that there is no backup to wait for.
-func (h *recoveryHandler) reopen(r *http.Request) (api.None, error) {
+// reopen takes the operator's word that there is no backup to wait for. Like a restore, it runs to its end once
+// begun, since a repeat would list the archive from the start.
+func (h *recoveryHandler) reopen(r *http.Request) (result api.ReopenResult, _ error) {
 	if err := h.merger.mergeDisks(r.Context()); err != nil {
-		return api.None{}, err
+		return result, err
 	}
-	if err := h.asTarget(r.Context(), backup.Key{}).FindEvicted(r.Context(), h.Archive); err != nil {
+	ctx, history := context.WithoutCancel(r.Context()), h.Consensus.History()
+	err := h.asTarget(ctx, backup.Key{}).FindEvicted(h.Life, h.Archive)
+	if h.Life.Err() != nil {
+		return result, refusal(http.StatusServiceUnavailable, "%s stopped while it searched the archive", h.Self)
+	}
+	if err != nil {
+		result.Unsearched = err.Error()
 		h.Log.Error("some evicted segments may lack their records: to search again, make a backup and restore it", "error", err)
 	}
 	h.Log.Warn("the operator has no backup, so the cluster serves what its ledger allows")
-	return api.None{}, h.set(r.Context(), ledger.Reopen(h.Consensus.History()))
+	return result, h.set(ctx, ledger.Reopen(history))
 }
 
 // revokeOthers ends the certificates of the nodes that a founding or a recovery has left out. No surviving

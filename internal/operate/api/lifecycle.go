@@ -78,8 +78,8 @@ func (c *Client) AcceptLoss(ctx context.Context, members []Member, othersMayRun 
 }
 
 // Reopen has a recovered cluster serve media without a backup. It needs the operator's cluster file.
-func (c *Client) Reopen(ctx context.Context) error {
-	return Reopen.do(ctx, c, None{})
+func (c *Client) Reopen(ctx context.Context) (ReopenResult, error) {
+	return Reopen.call(ctx, c, None{})
 }
 
 // RevokeOthers ends the certificate of every id up to that of newest, unless it is a member's. It needs the operator's cluster file.

@@ -274,6 +274,12 @@ type RestoreResult struct {
 	Reopened bool `json:"reopened,omitempty"` // the cluster had waited for it
 }
 
+// ReopenResult is the outcome of a recovery with no backup.
+type ReopenResult struct {
+	// Unsearched says why the archive could not be listed for evicted segments.
+	Unsearched string `json:"unsearched,omitempty"`
+}
+
 // Error is the body of every refusal.
 type Error struct {
 	Status    int    `json:"status"`
