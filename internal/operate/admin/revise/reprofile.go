@@ -13,22 +13,38 @@ func Reprofile(old *media.Title, probed media.Plan, added []media.Plan) (media.P
 	if err != nil {
 		return plan, err
 	}
-	was, next := listOf(old), listOfPlan(&plan)
+	was, next, onDisk := listOf(old), listOfPlan(&plan), listOfPlan(&probed)
 	next.tracks = slices.DeleteFunc(next.tracks, func(e entry) bool { return next.isBeside(e) && !was.hasContentOf(e) })
 	oldMaster := &media.File{Build: was.base.Build, Source: *was.base.Source} // whose recipe has the old sidecars
 	var kept []entry
 	for _, e := range was.tracks {
-		if !was.isBeside(e) || next.hasContentOf(e) {
+		isCorrected := e.isAdded() && onDisk.corrects(was.companion(e))
+		mayBeReplaced := isCorrected || was.isBeside(e)
+		if !mayBeReplaced || next.hasContentOf(e) {
 			continue
 		}
 		if e.file == nil {
 			e.file = oldMaster
+		}
+		if e.Default {
+			next.dropNewDefaults(was, e.Rendition.Kind())
 		}
 		kept = append(kept, e)
 	}
 	next.tracks = append(next.tracks, kept...)
 	err = next.settleRenditions()
 	return next.plan(), err
+}
+
+// dropNewDefaults unmarks the tracks of a kind that took the place of an earlier list's default.
+func (l *list) dropNewDefaults(earlier *list, kind media.Kind) {
+	for i := range l.tracks {
+		e := &l.tracks[i]
+		wasDefault := slices.ContainsFunc(earlier.tracks, func(old entry) bool { return old.Default && old.Rendition == e.Rendition })
+		if e.Rendition.Kind() == kind && !wasDefault {
+			e.Default = false
+		}
+	}
 }
 
 // isBeside reports whether an import found a track in a file other than the master.
