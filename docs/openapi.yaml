@@ -837,9 +837,9 @@ paths:
       operationId: reopen
       tags: [Backups and recovery]
       summary: Has a recovered cluster serve media without a backup
-      description: It is for wick's own commands, which call the peer port with the operator's certificate. No token will do. It answers once the change holds on every node, so allow it a minute.
+      description: It first lists the archive, however long that takes. It is for wick's own commands, which call the peer port with the operator's certificate. No token will do. It answers once the change holds on every node, so allow it a minute.
       responses:
-        "200": {description: OK, content: {application/json: {schema: {allOf: [{type: object}, {$ref: '#/components/schemas/Unconfirmed'}]}}}}
+        "200": {description: OK, content: {application/json: {schema: {allOf: [{$ref: '#/components/schemas/ReopenResult'}, {$ref: '#/components/schemas/Unconfirmed'}]}}}}
         default: {$ref: '#/components/responses/Refusal'}
 components:
   securitySchemes:
@@ -1477,6 +1477,11 @@ components:
         led: {type: boolean}
         new: {type: boolean, description: Says that the node shows no trace of any cluster.}
         awaits_restore: {type: boolean}
+    ReopenResult:
+      type: object
+      description: The outcome of a recovery with no backup.
+      properties:
+        unsearched: {type: string, description: Says why the archive could not be listed for evicted segments.}
     RestoreResult:
       type: object
       description: Counts what a backup added.
@@ -1490,6 +1495,7 @@ components:
         restricted: {type: array, items: {type: string}}
         left_out: {type: array, items: {type: string}}
         revoked: {type: array, items: {type: string}}
+        still_deleted: {type: array, items: {type: string}, description: 'Lists the titles that stay deleted, though the backup has a revision that the deletion never saw.'}
         lost_tokens: {type: array, items: {type: string}, description: 'Lists the title tokens that only the backup has, and which may have been revoked since.'}
         unkeyed: {type: array, items: {type: string}, description: 'Lists the restored titles whose content keys this cluster can''t read, up to 1,000.'}
         disputed: {type: array, items: {type: string}, description: Lists the titles that the status names as disputed after the restore.}

@@ -172,6 +172,7 @@ func runRestore(cmd *cobra.Command, args []string, client *api.Client) error {
 	list(result.Disputed, `These titles need a decision, as "wick status" explains`)
 	list(result.DisputedSettings, "The cluster and the backup had each changed these. A removal acts, and otherwise the cluster's stays")
 	list(result.Restricted, "Withdrawn, released, deleted or dated as in the backup")
+	list(result.StillDeleted, "These titles stay deleted. To get the backup's revisions of one, undelete it and restore again")
 	say(result.Foreign, "The backup is not known to be this cluster's, so it only withdrew what it has deleted.")
 	list(result.LeftOut, "The backup has other media for these titles. The cluster's stays, until an import with --replace says otherwise")
 	list(result.Revoked, "Revoked, as in the backup, are the title tokens")

@@ -51,7 +51,7 @@ func (m *merger) merge(ctx context.Context, source merging, plan *backup.Plan, r
 	} else if err != nil {
 		return err
 	}
-	result.Titles, result.Restricted = committed.Added, plan.Restricted
+	result.Titles, result.Restricted, result.StillDeleted = committed.Added, plan.Restricted, plan.StillDeleted
 	return nil
 }
 

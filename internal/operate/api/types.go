@@ -253,6 +253,8 @@ type RestoreResult struct {
 	Restricted []string `json:"restricted,omitempty"`
 	LeftOut    []string `json:"left_out,omitempty"`
 	Revoked    []string `json:"revoked,omitempty"`
+	// StillDeleted lists the titles that stay deleted, though the backup has a revision that the deletion never saw.
+	StillDeleted []string `json:"still_deleted,omitempty"`
 	// LostTokens lists the title tokens that only the backup has, and which may have been revoked since.
 	LostTokens []string `json:"lost_tokens,omitempty"`
 	// Unkeyed lists the restored titles whose content keys this cluster can't read, up to 1,000.

@@ -164,7 +164,7 @@ func (c cluster) restoreFrom(t *testing.T, b *Backup, key Key) *Restore {
 	r, err := b.Into(c.target(key))
 	require.NoError(t, err)
 	plan, added := c.takeIn(t, r.Source)
-	r.Result.Titles, r.Result.Restricted = added, plan.Restricted
+	r.Result.Titles, r.Result.Restricted, r.Result.StillDeleted = added, plan.Restricted, plan.StillDeleted
 	r.Result.LeftOut, err = plan.LeftOut(c.Ledger)
 	require.NoError(t, err)
 	require.NoError(t, r.Records())

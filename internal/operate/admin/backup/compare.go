@@ -47,7 +47,7 @@ func (b *Backup) Lacks(earlier *Backup) (lack Lack, _ error) {
 			lack.Decisions++
 		}
 	}
-	lack.Segments, err = b.lackedSegments(earlier)
+	lack.Segments, err = b.lackedSegments(earlier, plan)
 	return lack, errors.Join(credentialsErr, err)
 }
 
@@ -65,7 +65,7 @@ func (b *Backup) checkKin(earlier *Backup) error {
 }
 
 // lackedSegments walks both backups in step, since there can be a hundred million records.
-func (b *Backup) lackedSegments(earlier *Backup) (lacked int, err error) {
+func (b *Backup) lackedSegments(earlier *Backup, plan *Plan) (lacked int, err error) {
 	var ownErr error
 	next, stop := iter.Pull2(func(yield func(media.Key, ledger.Record) bool) { ownErr = b.Scan(nil, yield) })
 	defer stop()
@@ -77,7 +77,7 @@ func (b *Backup) lackedSegments(earlier *Backup) (lacked int, err error) {
 			key, record, more = next()
 		}
 		if want.Title != title {
-			title, deleted = want.Title, b.Deleted(want.Title)
+			title, deleted = want.Title, b.Deleted(want.Title) || plan.deleted[want.Title.Base()]
 		}
 		held := more && key == want && record.Digest == had.Digest
 		if !deleted && !held {

@@ -217,7 +217,7 @@ func TestALateBackupPlaysNoDeletedTitleUnderALaterRevision(t *testing.T) {
 		backup := lost.must(t, add(sourced("a~2", "/b"))).must(t, remove("a")).backUp(t)
 		stranger := empty().must(t, add(sourced("a", "/a"))).must(t, whole)
 		for _, c := range []cluster{survivor, stranger} {
-			require.Equal(t, []string{"a"}, c.merge(t, backup, keyOf(1)).Restricted)
+			require.Equal(t, []string{"a"}, c.merge(t, backup, keyOf(1)).StillDeleted)
 		}
 		require.Nil(t, survivor.current(t, "a"))
 		require.True(t, stranger.current(t, "a").Withdrawn)

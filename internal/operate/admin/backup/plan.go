@@ -24,12 +24,16 @@ type Plan struct {
 	Revisions, Tombstones, Decisions int
 	// Restricted lists the titles that would be withdrawn, released, dated or deleted, or return otherwise than the source has them.
 	Restricted []string
+	// StillDeleted lists the titles of which the source has a revision that stays out. See staysDeleted.
+	StillDeleted []string
 	// Unrelated is a title of which both have media, and none in common, or empty.
 	Unrelated media.TitleID
 
 	source merge.Source
 	links  merge.Trail // that the ledger lacks
 	titles map[media.TitleID]merge.Title
+	// deleted has every title that stays deleted, whereas the list has a limit.
+	deleted map[media.TitleID]bool
 	// past is the source's, and related says that the ledger has been through some of it.
 	past    merge.Clock
 	related bool
@@ -44,6 +48,7 @@ func Compare(l *ledger.Ledger, source merge.Source) (_ *Plan, err error) {
 	defer func() { err = errors.Join(err, view.Close()) }()
 	order := merge.NewOrder(view.Trail.Union(source.Trail))
 	p := &Plan{Order: order, source: source, links: source.Trail.Without(view.Trail), titles: map[media.TitleID]merge.Title{}, past: order.Past(source.Heads...)}
+	p.deleted = map[media.TitleID]bool{}
 	for termID := range order.Past(view.Head) {
 		p.related = p.related || p.past[termID] > 0
 	}
@@ -79,8 +84,9 @@ func (p *Plan) weigh(incoming merge.Title, view *ledger.View) error {
 	incoming = incoming.Join(p.titles[incoming.ID], p.Order)
 	if p.staysDeleted(incoming, own, view) {
 		if unseen := own.Join(incoming, p.Order).Revisions; len(unseen) > 0 {
-			note(&p.Restricted, own.ID)
+			note(&p.StillDeleted, own.ID)
 		}
+		p.deleted[own.ID.Base()] = true
 		incoming = incoming.Restrictions()
 	}
 	if own.KnowsStaging() { // so that the merge waits for rules that know it too
