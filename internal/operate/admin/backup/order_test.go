@@ -216,9 +216,8 @@ func TestALateBackupPlaysNoDeletedTitleUnderALaterRevision(t *testing.T) {
 		survivor.must(t, ledger.Command{Settings: []ledger.Setting{ledger.Reopen(survivor.origin.History)}}).must(t, whole)
 		backup := lost.must(t, add(sourced("a~2", "/b"))).must(t, remove("a")).backUp(t)
 		stranger := empty().must(t, add(sourced("a", "/a"))).must(t, whole)
-		for _, c := range []cluster{survivor, stranger} {
-			require.Equal(t, []string{"a"}, c.merge(t, backup, keyOf(1)).StillDeleted)
-		}
+		require.Equal(t, []string{"a"}, survivor.merge(t, backup, keyOf(1)).StillDeleted)
+		require.Equal(t, []string{"a"}, stranger.merge(t, backup, keyOf(1)).Restricted)
 		require.Nil(t, survivor.current(t, "a"))
 		require.True(t, stranger.current(t, "a").Withdrawn)
 	})
