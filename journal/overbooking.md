@@ -33,3 +33,6 @@ A bound of 115% or 105% of what would survive the largest host, after a refusal,
 | Real video floods three nodes of one slot: 2.6% of stalls, and 24 first segments late or refused in 30 runs. | Few are let in, but a dear rung takes over half of a node, and can't share it. A bound of 50% gave 0.16% and 12, for 40% fewer viewers. Tripling the forecast of a start shortened every ladder, and gave 0.085% and 16. But an idle cluster would then offer a lone viewer only its lowest rungs. |
 | A CDN hides viewers who drop their tickets: 37% of stalls. | A bound of 80% gave 36%. They send one request for `master.m3u8`, as a crawler or a monitor does. To book a minute for each would let those keep every viewer out, so that was not built. |
 | The coordinator suddenly has a third of the CPU that it needs: 12% of stalls. | It already refuses 98 to 100% of newcomers, so those who stall were let in before. Calling the cluster full at a lasting lag of 0.1 s changed nothing. A coordinator that is as slow from the beginning lets in about 1,050 viewers, who stall for 0.013%. That rule cut them to 700. |
+| A crawler of unsaved segments costs 3.6% of a small, busy cluster's viewers their whole ladder. | Nothing of its own. These rules leave the figure as it was. |
+| Coordinators that are short of CPU fall in turn. | No fix. `test/leader` shows it with 14,000 viewers, if its three voters share one core with two busy loops. Two runs had three elections and one, and 20,302 and 6,354 replies of 503 to those watching. The one that was logged was an ousting, after a wait of 205 ms. Its first viewers bypass admission, and its load paused for up to 3 s, so this overstates plain use. In `TestLeadersThatAreSwampedAgainAndAgainDoNotFallInTurn`, 95 s bring 15 or 16 leaders. From reading, a term of over 4 s resets the count by which a storm is known. |
+| Probes add to a slow network. | No fix. If each connection takes 0.6 s, eight nodes open 49 where they need 7. |

@@ -218,3 +218,13 @@ func TestCrawlersCostViewersLittleLadderAndNoSpeed(t *testing.T) {
 	assert.Less(t, all.ColdAt(0.99), 500*time.Millisecond)
 	assert.Zero(t, all.Stalled)
 }
+
+func TestACoordinatorThatIsShortOfCPULetsInOnlyThoseWhomItCanServe(t *testing.T) {
+	c := peak()
+	c.Burst, c.Toil = 0, 3*290*time.Microsecond
+	all := evening.Sum(play(t, c))
+	assert.Positive(t, all.Arrivals[0], "refusals")
+	assert.Zero(t, all.LateRefusals+all.Shed, "broken promises")
+	assert.Less(t, all.Stalls(), 0.001)
+	known.Excess(t, all.Late, 0, 10)
+}

@@ -140,5 +140,5 @@ func TestTheLossOfHalfOfAFullClusterStallsNobody(t *testing.T) {
 	c.FaultAt, c.Lost = 9*time.Minute, 0.5
 	after := evening.Sum(play(t, c)[9:])
 	assert.Zero(t, after.Shed, "refused watchers")
-	known.Excess(t, after.Stalls(), 0.001, 0.05)
+	known.Excess(t, after.Stalls(), 0.001, 0.045)
 }
