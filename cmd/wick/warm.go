@@ -65,7 +65,8 @@ func distinct(ids []string) []string {
 }
 
 // mendedWithin is how long the cluster may take to notice that a broken title's source is back.
-const mendedWithin = 5 * time.Second
+// The proof is an encode, which gives way to all other work.
+const mendedWithin = 15 * time.Second
 
 // awaitWarm polls the titles that are not whole yet. It gives up on one that stays broken and gains no segment.
 func awaitWarm(ctx context.Context, client *api.Client, ids []string, bar *progress) error {

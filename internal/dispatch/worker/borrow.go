@@ -1,7 +1,7 @@
 package worker
 
-// A node that lacks a title's encoder can't make a segment for its own viewers while the cluster can't
-// save. It asks another member, which makes the segment as if for a viewer of its own, and sends the bytes back.
+// A node that lacks a title's encoder or source can't make a segment for its own viewers while the cluster
+// can't save. It asks another member, which makes the segment as if for a viewer of its own, and sends the bytes back.
 
 import (
 	"context"
@@ -35,7 +35,7 @@ func (w *Worker) borrow(ctx context.Context, r makeRequest, made chan<- []byte) 
 			err := w.Net.Call(attempt, id, makePath, r, &body)
 			cancel()
 			if err == nil {
-				made <- body
+				giveOnce(made, body)
 				return
 			}
 			if ctx.Err() != nil {
@@ -49,8 +49,12 @@ func (w *Worker) borrow(ctx context.Context, r makeRequest, made chan<- []byte) 
 }
 
 func (w *Worker) makeForPeer(ctx context.Context, _ member.ID, r makeRequest) ([]byte, error) {
+	if !r.Plan.Has(r.Key) {
+		return nil, errCannotMake
+	}
 	made := make(chan []byte, 1)
-	if !r.Plan.Has(r.Key) || !w.beginLocal(ctx, &r.Plan, r.Key, media.Playback, made) {
+	failed, able := w.beginLocal(ctx, &r.Plan, r.Key, media.Playback, made)
+	if !able {
 		return nil, errCannotMake
 	}
 	select {
@@ -58,6 +62,8 @@ func (w *Worker) makeForPeer(ctx context.Context, _ member.ID, r makeRequest) ([
 		return body, nil
 	case <-ctx.Done():
 		return nil, ctx.Err()
+	case <-failed:
+		return nil, errCannotMake
 	case <-w.ctx.Done():
 		return nil, errCannotMake
 	}

@@ -17,6 +17,7 @@ type localWait struct {
 	// persistWith is the segment's plan, if the encode is to begin again whenever it ends without bytes.
 	persistWith *media.Plan
 	restsUntil  time.Time
+	failed      chan struct{} // closed when an encode first fails
 }
 
 // MakeLocally encodes a segment on this node, without a coordinator. That is for a start that can reach no
@@ -24,24 +25,35 @@ type localWait struct {
 // if they are made before ctx ends. For a viewer who is watching, another member makes what this node can not.
 func (w *Worker) MakeLocally(ctx context.Context, plan *media.Plan, key media.Key, priority media.Priority) <-chan []byte {
 	made := make(chan []byte, 1)
-	if !w.beginLocal(ctx, plan, key, priority, made) && priority != media.Start {
-		go w.borrow(ctx, makeRequest{key, *plan}, made)
+	failed, able := w.beginLocal(ctx, plan, key, priority, made)
+	if priority == media.Start {
+		return made
 	}
+	go func() {
+		if able {
+			select {
+			case <-failed:
+			case <-ctx.Done():
+				return
+			}
+		}
+		w.borrow(ctx, makeRequest{key, *plan}, made)
+	}()
 	return made
 }
 
 // beginLocal reports whether this node can make a segment. If so, made gets the bytes, unless ctx ends first.
-func (w *Worker) beginLocal(ctx context.Context, plan *media.Plan, key media.Key, priority media.Priority, made chan<- []byte) (able bool) {
+func (w *Worker) beginLocal(ctx context.Context, plan *media.Plan, key media.Key, priority media.Priority, made chan<- []byte) (failed <-chan struct{}, able bool) {
 	w.event(func(now time.Time) {
 		able = slices.Contains(w.builds.names, plan.Build) && w.Audit.Erred() == ""
 		if !able {
 			return
 		}
 		if w.local[key] == nil {
-			w.local[key] = &localWait{}
+			w.local[key] = &localWait{failed: make(chan struct{})}
 		}
 		wait := w.local[key]
-		wait.waiters = append(wait.waiters, made)
+		wait.waiters, failed = append(wait.waiters, made), wait.failed
 		if priority != media.Start {
 			wait.persistWith = plan
 		}
@@ -50,7 +62,7 @@ func (w *Worker) beginLocal(ctx context.Context, plan *media.Plan, key media.Key
 	context.AfterFunc(ctx, func() {
 		w.event(func(now time.Time) { w.leaveLocal(now, key, made) })
 	})
-	return able
+	return failed, able
 }
 
 func (w *Worker) leaveLocal(now time.Time, key media.Key, made chan<- []byte) {
@@ -76,8 +88,20 @@ func (w *Worker) resumeLocal(now time.Time) {
 // restLocal keeps an encode that has failed from being tried again at once.
 func (w *Worker) restLocal(now time.Time, key media.Key) {
 	wait := w.local[key]
-	if wait != nil {
-		wait.restsUntil = now.Add(localRest)
+	if wait == nil {
+		return
+	}
+	if wait.restsUntil.IsZero() {
+		close(wait.failed)
+	}
+	wait.restsUntil = now.Add(localRest)
+}
+
+// giveOnce drops a body if the waiter has one already, since this node and another may both make it.
+func giveOnce(made chan<- []byte, body []byte) {
+	select {
+	case made <- body:
+	default:
 	}
 }
 
@@ -93,7 +117,7 @@ func (w *Worker) handOver(key media.Key, body []byte, helped bool) {
 		return
 	}
 	for _, made := range wait.waiters {
-		made <- body
+		giveOnce(made, body)
 	}
 	delete(w.local, key)
 }

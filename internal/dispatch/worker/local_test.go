@@ -134,3 +134,17 @@ func TestAViewerPlaysOnThroughFullDisksAtANodeThatCanNotEncode(t *testing.T) {
 		require.Equal(t, segmentsBytes, string(<-made))
 	})
 }
+
+func TestAViewerPlaysOnThroughFullDisksAtANodeWhoseEncodesFail(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		peers, failing := peertest.InMemory(t, 3), new(fullCluster)
+		failing.crashes.Store(1000)
+		asked := failing.startOn(t, peers.Net(1))
+		new(fullCluster).startOn(t, peers.Net(2))
+
+		made := asked.MakeLocally(t.Context(), &plan, segment, media.Playback)
+		time.Sleep(4 * partTakes)
+		require.Len(t, made, 1)
+		require.Equal(t, segmentsBytes, string(<-made))
+	})
+}
