@@ -103,6 +103,7 @@ func TestJurorsWhoAreKnownToAilOustNoSoundLeader(t *testing.T) {
 
 func TestAnOustedLeaderAilsAtItsNextLapse(t *testing.T) {
 	underLoad(t, []int{3, 5}, func(t *testing.T, s *sim, old member.ID) {
+		s.commit(1) // or the first pause may follow a gap between heartbeats, and end in a plain election for silence
 		s.failover(func() { s.starve(func(*simNode) time.Duration { return 450 * time.Millisecond }, old) })
 		time.Sleep(1500 * time.Millisecond) // too short for four
 		require.True(t, s.node(s.commit(1)).Degraded().Has(old))

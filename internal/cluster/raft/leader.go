@@ -234,7 +234,11 @@ func (l *leader) act() time.Time {
 	if last := l.tail.last().Index; last > l.syncing {
 		l.syncing = last
 		l.write(write{then: func() {
-			l.call(0, func(*replica) { l.durable, l.recount = last, true })
+			l.call(0, func(running *replica) {
+				if running != nil { // or each call has a goroutine of its own
+					l.durable, l.recount = last, true
+				}
+			})
 		}})
 	}
 	l.answerReads()
