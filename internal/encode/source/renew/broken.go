@@ -3,6 +3,7 @@ package renew
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -19,7 +20,8 @@ import (
 )
 
 // A title is broken from a lasting fault of its source until the node that met the fault has made the
-// segment that failed, and has found the whole file to be the imported one. Time alone mends nothing.
+// segment that failed, and has found the whole file to be the imported one. If the fault only lasted, any
+// member's success will do. Time alone mends nothing.
 // Viewers' requests are tried whatever the record says.
 
 const (
@@ -135,6 +137,8 @@ type vigil struct {
 	place      string // of the source, when it was last checked
 	since, due time.Time
 	busy       bool
+	// checked is when its last check ended, and asked is when the last one did in which other members tried.
+	checked, asked time.Time
 }
 
 // watchBroken checks the faults that this node met, and its share of those whose node is down.
@@ -151,6 +155,7 @@ func (r *Renewer) watchBroken(ctx context.Context) {
 		mu.Lock()
 		before := vigils
 		vigils = map[media.TitleID]*vigil{}
+		var waiting []Fault
 		for _, f := range faultsIn(r.cfg.Ledger) {
 			standsIn := f.Node != self && !r.cfg.Nodes.Up(f.Node) && r.cfg.Nodes.Owner(string(f.Title)) == self
 			if f.Node != self && !standsIn {
@@ -164,17 +169,29 @@ func (r *Renewer) watchBroken(ctx context.Context) {
 			vigils[f.Title] = v
 			awaited := f.Lasted && r.isPinned(f.Title)
 			resting := time.Now().Before(v.due) && !awaited
-			if v.busy || busy == checksAtOnce || resting {
-				continue
+			if !v.busy && !resting {
+				waiting = append(waiting, f)
+			}
+		}
+		// They take turns, or a few that never mend would keep the rest from being checked.
+		slices.SortStableFunc(waiting, func(a, b Fault) int { return vigils[a.Title].checked.Compare(vigils[b.Title].checked) })
+		for _, f := range waiting[:min(len(waiting), checksAtOnce-busy)] {
+			v := vigils[f.Title]
+			var others []member.ID
+			if time.Since(v.asked) >= lastCheck { // each try may cost them an encode
+				others = r.cfg.Nodes.Substitutes()
 			}
 			v.busy, busy = true, busy+1
 			checks.Go(func() {
 				began := time.Now()
-				r.check(ctx, f)
+				r.check(ctx, f, others...)
 				mu.Lock()
 				defer mu.Unlock()
 				v.due = time.Now().Add(min(time.Since(v.since)/4, lastCheck) + min(checkShare*time.Since(began), f.longestPause()))
-				v.busy, busy = false, busy-1
+				v.checked, v.busy, busy = time.Now(), false, busy-1
+				if len(others) > 0 {
+					v.asked = v.checked
+				}
 			})
 		}
 		mu.Unlock()
@@ -195,21 +212,28 @@ func (r *Renewer) placeOf(id media.TitleID) string {
 	return fmt.Sprint(title.Plan.Source.Location, title.Plan.Source.Mark, title.Plan.Source.Within)
 }
 
-// check forgets a fault that is mended, or no longer matters.
-func (r *Renewer) check(ctx context.Context, f Fault) {
-	prove := func() error { return r.proveMended(ctx, f) }
+// check forgets a fault that is mended, or no longer matters. The others try too, if the fault only lasted.
+func (r *Renewer) check(ctx context.Context, f Fault, others ...member.ID) {
+	work, witness := retry{Title: f.Title, Segment: f.Segment}, member.None
+	prove := func() (err error) {
+		if !f.Lasted {
+			return r.proveMended(ctx, f)
+		}
+		witness, err = r.retryTogether(ctx, work, others)
+		return err
+	}
 	if r.placeOf(f.Title) != "" && contain.Run(prove) != nil {
 		return
 	}
 	if _, err := r.commit(ctx, ledger.Command{Settings: []ledger.Setting{{Name: brokenPrefix + string(f.Title)}}}); err == nil {
 		r.cfg.Log.Info("a title is no longer broken", "title", f.Title)
+		if witness != member.None { // the failure is now this node's own, and wants a notice
+			r.failing.add(work)
+		}
 	}
 }
 
 func (r *Renewer) proveMended(ctx context.Context, f Fault) error {
-	if f.Lasted {
-		return r.retryHere(ctx, retry{Title: f.Title, Segment: f.Segment})
-	}
 	title, err := r.title(f.Title)
 	if err != nil {
 		return err

@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"sync"
+	"syscall"
 	"testing"
 	"time"
 
@@ -49,4 +51,47 @@ func TestEveryBrokenTitleIsListed(t *testing.T) {
 		r.markBroken(t.Context(), Fault{Title: titles[i+1].ID, Reason: "gone"})
 	}
 	require.Len(t, Broken(r.cfg.Ledger), len(titles))
+}
+
+// awaitMended runs a node's watch until a title is no longer broken.
+func awaitMended(t *testing.T, r *Renewer, id media.TitleID) {
+	require.True(t, IsBroken(r.cfg.Ledger, id))
+	var watch sync.WaitGroup
+	defer watch.Wait()
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	watch.Go(func() { r.watchBroken(ctx) })
+	require.Eventually(t, func() bool { return !IsBroken(r.cfg.Ledger, id) }, time.Minute, 10*time.Millisecond, "it stays broken")
+}
+
+func TestTitlesThatStayBrokenKeepNoOtherFromBeingChecked(t *testing.T) {
+	t.Parallel()
+	n := threeMembers(t)[0]
+	for i := range checksAtOnce {
+		title := titleOf(fmt.Sprint("a", i), media.Source{Location: "/gone.mp4", Fingerprint: "f", Recipe: []byte{0}})
+		pin := ledger.Switch(ledger.WarmPrefix+string(title.ID), true)
+		_, err := n.cfg.Commit(t.Context(), ledger.Command{Titles: []media.Title{title}, Settings: []ledger.Setting{pin}})
+		require.NoError(t, err)
+		require.True(t, n.isPinned(title.ID))
+		n.markBroken(t.Context(), Fault{Title: title.ID, Reason: "forbidden", Lasted: true})
+	}
+	n.markBroken(t.Context(), Fault{Title: "film", Reason: "forbidden", Lasted: true})
+	awaitMended(t, n.Renewer, "film")
+	require.Len(t, Broken(n.cfg.Ledger), checksAtOnce)
+}
+
+func TestOneMemberThatStillFailsKeepsNoTitleBroken(t *testing.T) {
+	t.Parallel()
+	nodes := threeMembers(t)
+	for _, n := range nodes {
+		n.ailment.Store(&ailment{read: syscall.EACCES})
+	}
+	n := nodes[0]
+	require.Error(t, n.play(t))
+	n.pass(t.Context(), lastingAfter)
+	nodes[2].ailment.Store(nil)
+	awaitMended(t, n.Renewer, "film")
+	n.pass(t.Context(), 2*lastingAfter)
+	require.Empty(t, Broken(n.cfg.Ledger))
+	require.Regexp(t, "n3 can use.*film.*permission denied", n.Notice())
 }

@@ -17,6 +17,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
+	"github.com/wick-cluster/wick/internal/cluster/rendezvous"
 	"github.com/wick-cluster/wick/internal/contain"
 	"github.com/wick-cluster/wick/internal/encode"
 	"github.com/wick-cluster/wick/internal/encode/child"
@@ -219,6 +220,28 @@ func (r *Renewer) retryForPeer(ctx context.Context, _ member.ID, work retry) (st
 		return clipped(err.Error()), nil
 	}
 	return "", err
+}
+
+// retryTogether tries here and at other members at once, so that a silent store is waited for only once. It
+// fails if all do. If only another succeeds, that is the witness.
+func (r *Renewer) retryTogether(ctx context.Context, work retry, others []member.ID) (witness member.ID, err error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	found := make(chan member.ID, 1)
+	go func() {
+		_, node := rendezvous.AskAround(ctx, others, func(ctx context.Context, node member.ID) (reason string, good bool) {
+			err := r.cfg.Nodes.Call(ctx, node, retryPath, work, &reason)
+			return reason, err == nil && reason == ""
+		})
+		found <- node
+	}()
+	if err = r.retryHere(ctx, work); err == nil {
+		return member.None, nil
+	}
+	if witness = <-found; witness != member.None {
+		return witness, nil
+	}
+	return member.None, err
 }
 
 // retryElsewhere gives a member that succeeds. If none does, the failure is shared, unless none could say.
