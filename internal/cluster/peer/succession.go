@@ -18,12 +18,14 @@ func (s Secret) Endorse(next Authority) []byte { return s.Sign(successorStatemen
 // IsGenuine reports whether From has signed it.
 func (s Succession) IsGenuine() bool { return s.From.Signed(successorStatement(s.To), s.Signature) }
 
-// WithSuccessors adds to some trusted authorities those that follow them. The successions come oldest first.
+// WithSuccessors adds to some trusted authorities those that follow them. The successions come in any order.
 func WithSuccessors(trusted []Authority, successions []Succession) []Authority {
 	trusted = slices.Clone(trusted)
-	for _, s := range successions {
-		if slices.Contains(trusted, s.From) && !slices.Contains(trusted, s.To) && s.IsGenuine() {
-			trusted = append(trusted, s.To)
+	for i := 0; i < len(trusted); i++ { // it grows meanwhile
+		for _, s := range successions {
+			if s.From == trusted[i] && !slices.Contains(trusted, s.To) && s.IsGenuine() {
+				trusted = append(trusted, s.To)
+			}
 		}
 	}
 	return trusted

@@ -2,6 +2,7 @@ package admin
 
 import (
 	"cmp"
+	"context"
 	"net/http"
 	"slices"
 
@@ -36,6 +37,25 @@ const successionsSetting = "successions/v1"
 func Successions(l *ledger.Ledger) (all []peer.Succession) {
 	_ = readSetting(l, successionsSetting, &all) // only this file writes it
 	return all
+}
+
+// restoreSuccessions adds a backup's to those of the ledger, since a worker may have missed any of them.
+func (d *decider) restoreSuccessions(ctx context.Context, backup *ledger.Ledger) error {
+	missing := func() []peer.Succession {
+		present := Successions(d.Ledger)
+		return slices.DeleteFunc(Successions(backup), func(s peer.Succession) bool {
+			return slices.ContainsFunc(present, func(p peer.Succession) bool { return p.From == s.From && p.To == s.To })
+		})
+	}
+	if len(missing()) == 0 {
+		return nil
+	}
+	_, err := d.submit(ctx, func(cmd *ledger.Command) error {
+		d.restOn(cmd, successionsSetting)
+		cmd.Settings = append(cmd.Settings, jsonSetting(successionsSetting, append(Successions(d.Ledger), missing()...)))
+		return nil
+	})
+	return err
 }
 
 // secretHandler takes the cluster through a rotation of its secret.

@@ -130,6 +130,9 @@ func (h *backupHandler) mergeBackup(ctx context.Context, b *backup.Backup) (_ ap
 		if err := h.restoreReadLease(ctx, b.Ledger); err != nil {
 			return *result, err
 		}
+		if err := h.restoreSuccessions(ctx, b.Ledger); err != nil {
+			return *result, err
+		}
 	}
 	if err := h.nameTitles(plan, result); err != nil {
 		return *result, err
