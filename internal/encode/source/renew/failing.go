@@ -235,10 +235,12 @@ func (r *Renewer) retryTogether(ctx context.Context, work retry, others []member
 		})
 		found <- node
 	}()
-	if err = r.retryHere(ctx, work); err == nil {
+	err = r.retryHere(ctx, work)
+	if err == nil {
 		return member.None, nil
 	}
-	if witness = <-found; witness != member.None {
+	witness = <-found
+	if witness != member.None {
 		return witness, nil
 	}
 	return member.None, err
