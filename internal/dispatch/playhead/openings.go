@@ -21,7 +21,8 @@ type openings struct {
 
 type opening struct {
 	began        time.Time
-	firstUnsaved uint32
+	firstUnsaved map[media.Rendition]uint32
+	longest      uint32 // of those
 }
 
 func (o opening) dueOf(index uint32) time.Time {
@@ -38,9 +39,10 @@ func (t *Table) Opens(now time.Time, r *wire.Request) {
 	}
 	o, changesRung := t.openings.of[line]
 	if !changesRung {
-		o.began = now
+		o.began, o.firstUnsaved = now, map[media.Rendition]uint32{}
 	}
-	o.firstUnsaved = max(o.firstUnsaved, uint32(r.In)+1)
+	o.firstUnsaved[r.Ask.Key.Rendition] = uint32(r.In) + 1
+	o.longest = max(o.longest, uint32(r.In)+1)
 	t.openings.of[line] = o
 }
 
@@ -53,14 +55,14 @@ func (all *openings) sweep(now time.Time) {
 	}
 	all.swept = now
 	for line, o := range all.of {
-		if now.After(o.dueOf(o.firstUnsaved)) {
+		if now.After(o.dueOf(o.longest)) {
 			delete(all.of, line)
 		}
 	}
 }
 
 // leave forgets a viewer's opening, and reports whether playing it would have led to a request just now.
-func (all *openings) leave(now time.Time, here position) (due time.Time, playedThrough bool) {
+func (all *openings) leave(now time.Time, here position, rung media.Rendition) (due time.Time, playedThrough bool) {
 	o, opened := all.of[here.timeline]
 	if !opened {
 		return due, false
@@ -69,5 +71,5 @@ func (all *openings) leave(now time.Time, here position) (due time.Time, playedT
 	due = o.dueOf(here.index)
 	mayResume := now.Sub(o.began) < media.SegmentLength
 	inStep := due.After(now) && due.Sub(now) <= usualLead
-	return due, inStep && !mayResume && here.index <= o.firstUnsaved
+	return due, inStep && !mayResume && here.index <= o.firstUnsaved[rung]
 }

@@ -95,7 +95,7 @@ func (t *Table) Follow(now time.Time, r *wire.Request) Estimate {
 		t.positions.Put(now, position{here.timeline, last.index}, last)
 		fallthrough
 	default:
-		judged, known = t.recall(now, here, r.Ask.Again)
+		judged, known = t.recall(now, here, r.Ask.Again, r.Ask.Key.Rendition)
 	}
 	// An origin may have seen requests that this table has not, so its word that a viewer plays on is taken too.
 	originKnowsBetter := r.Ask.Start == wire.Continues && judged.starts && !judged.afterHangUp
@@ -138,7 +138,7 @@ func (t *Table) HangUp(now time.Time, r *wire.Request) {
 }
 
 // recall judges a request by the viewer's earlier ones. It is a start unless one of those leads up to it.
-func (t *Table) recall(now time.Time, here position, restated bool) (judged request, known bool) {
+func (t *Table) recall(now time.Time, here position, restated bool, rung media.Rendition) (judged request, known bool) {
 	same, repeated := t.positions.Get(now, here)
 	if repeated { // a retry, perhaps in another rung. A restatement must not turn a doubt into a certainty.
 		return same, !restated
@@ -162,7 +162,7 @@ func (t *Table) recall(now time.Time, here position, restated bool) (judged requ
 		}
 	}
 
-	due, playedThrough := t.openings.leave(now, here)
+	due, playedThrough := t.openings.leave(now, here, rung)
 	if playedThrough {
 		return request{index: here.index, at: now, due: due}, true
 	}

@@ -113,3 +113,11 @@ func TestTheFirstRequestAfterAnOpeningThatACacheMayHold(t *testing.T) {
 		assert.Equal(t, c.want, table.Follow(at(c.first.second), requestFor(c.first.index)), name)
 	}
 }
+
+func TestAResumeInARungWithNoSavedOpeningDidNotPlayThroughACache(t *testing.T) {
+	var table Table
+	playlist, resume := requestFor(0), requestFor(7)
+	playlist.In, playlist.Ask.Key.Rendition, resume.Ask.Key.Rendition = 7, media.R360, media.R720
+	table.Opens(at(0), playlist)
+	assert.Equal(t, Estimate{Start: wire.Unsure}, table.Follow(at(5), resume))
+}
