@@ -135,8 +135,12 @@ func checkNothingIsLost(path string, next *backup.Backup, scratch string) error 
 	}
 	if err != nil {
 		return fmt.Errorf("%s was kept (%w): move it away, or back up to another file", path, err)
-	} else if lack == (backup.Lack{}) {
+	}
+	switch lack {
+	case backup.Lack{}:
 		return nil
+	case backup.Lack{OfDeleted: lack.OfDeleted}:
+		return fmt.Errorf("%s was kept, because only it knows a revision of the deleted title %s: move it away, or back up to another file", path, lack.OfDeleted)
 	}
 	return fmt.Errorf(`%s was kept, because it knows %s, %s, %s and %s that the cluster does not: restore it with "wick ledger restore", or back up to another file`,
 		path, count(lack.Titles, "title"), count(lack.Segments, "segment"), count(lack.Deletions, "deletion"), count(lack.Decisions, "other decision"))

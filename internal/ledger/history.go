@@ -2,6 +2,9 @@ package ledger
 
 import "github.com/wick-cluster/wick/internal/cluster/member"
 
+// Successions holds the signatures of the secret's rotations, which outlive every history.
+const Successions = "successions/v1"
+
 // reopened names the last recovered history whose operator has restored a backup, or said that there is none.
 const reopened = "reopened"
 
@@ -9,11 +12,13 @@ const reopened = "reopened"
 // and the operator has neither restored a backup nor said that there is none. Until then the ledger may
 // lack takedowns and revocations.
 func (l *Ledger) AwaitsRestore(h member.History) bool {
-	if !h.Recovered() {
-		return false
-	}
-	value, _ := l.Setting(reopened)
-	return (&fields{rest: value}).number() != uint64(h)
+	return h.Recovered() && LastReopened(l.Setting) != h
+}
+
+// LastReopened reads from a ledger's settings the last history that has left recovery mode, or zero.
+func LastReopened(setting func(name string) ([]byte, bool)) member.History {
+	value, _ := setting(reopened)
+	return member.History((&fields{rest: value}).number())
 }
 
 // Reopen ends AwaitsRestore.

@@ -50,9 +50,13 @@ func (n *node) directory() directory.Directory {
 	return d
 }
 
-func (n *node) serveSuccessions(w http.ResponseWriter, _ *http.Request) {
+// serveSuccessions gives them with 503 while a recovery may yet bring more.
+func (n *node) serveSuccessions(w http.ResponseWriter, r *http.Request) {
 	w.Header().Set("Content-Type", "application/json")
 	w.Header().Set("Cache-Control", "no-store")
+	if !n.mayAnswer(r.Context(), time.Now()) || n.awaitsRestore() {
+		w.WriteHeader(http.StatusServiceUnavailable)
+	}
 	_ = json.NewEncoder(w).Encode(admin.Successions(n.ledger)) // the worker asks again
 }
 

@@ -43,8 +43,9 @@ type FollowConfig struct {
 	Signer    member.ID // of the worker's present certificate
 	// Locate finds a member by the URL that the worker joined by, in case all that it knows have been replaced.
 	Locate func(context.Context) (member.Member, error)
-	// Successions asks a member for the rotations of the secret. Its answer needs no trust.
-	Successions func(context.Context, member.Member) []peer.Succession
+	// Successions asks a member for the rotations of the secret. Its answer needs no trust. The list may
+	// grow if the cluster has yet to be recovered or restored, and the worker then keeps trying.
+	Successions func(context.Context, member.Member) (all []peer.Succession, mayGrow bool)
 	Log         *slog.Logger
 }
 
@@ -307,14 +308,17 @@ func (f *Follower) renew(ctx context.Context, at member.Member) error {
 	applicant := f.Applicant
 	applicant.Authorities = f.Authorities()
 	credential, d, err := applicant.Enrol(ctx, at)
+	mayLearnMore := false
 	if errors.Is(err, ErrUntrusted) && f.Successions != nil {
-		applicant.Authorities = peer.WithSuccessors(applicant.Authorities, f.Successions(ctx, at))
+		var successions []peer.Succession
+		successions, mayLearnMore = f.Successions(ctx, at)
+		applicant.Authorities = peer.WithSuccessors(applicant.Authorities, successions)
 		credential, d, err = applicant.Enrol(ctx, at)
 		if err == nil {
 			f.adoptAuthorities(d.Authorities)
 		}
 	}
-	if errors.Is(err, ErrUntrusted) {
+	if errors.Is(err, ErrUntrusted) && !mayLearnMore {
 		f.untrusted[at.ID] = cmp.Or(f.untrusted[at.ID], time.Now())
 	} else {
 		delete(f.untrusted, at.ID)

@@ -26,6 +26,7 @@ type grants struct {
 	epoch  member.Epoch
 	began  time.Time
 	byNode map[member.ID]grant
+	asked  map[member.ID]bool
 }
 
 type grant struct {
@@ -70,22 +71,19 @@ func (g *grants) begin(epoch member.Epoch, possibleHolders []member.ID, length t
 		return
 	}
 	g.epoch, g.began = epoch, time.Now()
-	g.byNode = map[member.ID]grant{}
+	g.byNode, g.asked = map[member.ID]grant{}, map[member.ID]bool{}
 	for _, id := range possibleHolders {
 		g.byNode[id] = newGrant(0, length)
 	}
 }
 
-// unrenewed gives what would be left of a lease of some length, for each node that has not asked in this epoch.
-func (g *grants) unrenewed(length time.Duration, gaveUpNodes bool) map[member.ID]time.Duration {
+// unrenewed gives the time that is left of the lost leases whose nodes have not asked in this epoch.
+func (g *grants) unrenewed(lost Lost) map[member.ID]time.Duration {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	left, rest := map[member.ID]time.Duration{}, withDrift(length)-time.Since(g.began)
-	if gaveUpNodes && rest > 0 {
-		left[givenUp] = rest
-	}
-	for id, granted := range g.byNode {
-		if granted.process == 0 && rest > 0 {
+	left, rest := map[member.ID]time.Duration{}, withDrift(lost.Length)-time.Since(g.began)
+	for _, id := range lost.Nodes {
+		if !g.asked[id] && rest > 0 {
 			left[id] = rest
 		}
 	}
@@ -99,7 +97,7 @@ func (g *grants) add(to holder) {
 	if earlier := g.byNode[to.Node].end; !next.end.IsZero() && earlier.After(next.end) {
 		next.end = earlier // this request may be an old one that was delayed
 	}
-	g.byNode[to.Node] = next
+	g.byNode[to.Node], g.asked[to.Node] = next, true
 }
 
 // remove ignores a process that the node has since replaced, since its message may have been delayed.
@@ -124,9 +122,6 @@ func (g *grants) running(epoch member.Epoch, length time.Duration) (map[member.I
 	}
 	left := map[member.ID]time.Duration{}
 	for id, granted := range g.byNode {
-		if id == givenUp { // which asked in a history that this ledger may lack
-			granted.end = time.Time{}
-		}
 		if rest := granted.left(length); rest > 0 {
 			left[id] = rest
 		}
@@ -211,14 +206,14 @@ func (k *Keeper) listLeases(ctx context.Context) (leaseList, error) {
 	if err != nil {
 		return leaseList{}, err
 	}
-	for id, left := range k.earlierLeases() {
-		list.Left[id] = max(list.Left[id], left)
-	}
 	// A rise of the length must not revive a lease that is recorded as ended.
 	maps.DeleteFunc(list.Left, func(id member.ID, _ time.Duration) bool {
 		_, ended := k.Ledger.Setting(k.endedSetting(id))
 		return ended && !k.isMember(id)
 	})
+	for id, left := range k.grants.unrenewed(LostIn(k.Ledger)) {
+		list.Left[id] = max(list.Left[id], left)
+	}
 	return list, nil
 }
 

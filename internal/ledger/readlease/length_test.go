@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
@@ -13,6 +14,13 @@ import (
 
 func (c *cluster) setLength(length time.Duration) {
 	c.commit(ledger.Command{Settings: []ledger.Setting{Length{Current: length}.Setting()}})
+}
+
+// noteLost is what the restore of a backup with that length does.
+func (c *cluster) noteLost(length time.Duration) {
+	note, isNews := NoteLost(c.nodes[2].Ledger, c.nodes[2].History(), Record{Longest: length}, []member.ID{1, 2, 3, 4, 5})
+	assert.True(c.t, isNews)
+	c.commit(note)
 }
 
 func TestALongerLeaseDoesNotReviveThatOfADeadMember(t *testing.T) {
@@ -51,9 +59,7 @@ func TestALateBackupWithALongerLeaseHasGivenUpNodesWaitedForAgain(t *testing.T) 
 		c.elect(3)
 		require.Zero(t, c.takeDown(revocation))
 
-		note, isNews := NoteEarlierLength(c.nodes[3].Ledger, recovered, long)
-		require.True(t, isNews)
-		c.commit(note)
+		c.noteLost(long.Current)
 		c.takeDown(withdrawal)
 		require.GreaterOrEqual(t, time.Since(began), long.Current)
 
@@ -70,9 +76,7 @@ func TestALongerLeaseThatTheLedgerHadLostCountsForASilentMember(t *testing.T) {
 		began := time.Now()
 		c.elect(2)
 		time.Sleep(2 * DefaultLength)
-		note, isNews := NoteEarlierLength(c.nodes[2].Ledger, c.history, long)
-		require.True(t, isNews)
-		c.commit(note)
+		c.noteLost(long.Current)
 		c.takeDown(withdrawal)
 		require.GreaterOrEqual(t, time.Since(began), long.Current)
 
@@ -84,9 +88,40 @@ func TestALongerLeaseThatTheLedgerHadLostCountsForASilentMember(t *testing.T) {
 
 func TestALongerLeaseThatTheLedgerHadLostDelaysNothingIfEveryMemberAnswers(t *testing.T) {
 	simulate(t, member.Newest, func(t *testing.T, c *cluster) {
-		note, _ := NoteEarlierLength(c.nodes[2].Ledger, c.history, Length{Current: time.Hour})
-		c.commit(note)
+		c.noteLost(time.Hour)
 		c.elect(2)
 		require.Less(t, c.takeDown(withdrawal), time.Second)
+	})
+}
+
+func TestALostLeaseCountsThoughItsNodeWasRemovedAndOutwaited(t *testing.T) {
+	simulate(t, member.Newest, func(t *testing.T, c *cluster) {
+		c.cut(5)
+		began := time.Now()
+		c.change(func() { c.members = slices.Clone(c.members[:4]) })
+		time.Sleep(2 * DefaultLength)
+		c.elect(2)
+		c.noteLost(10 * DefaultLength)
+		c.takeDown(withdrawal)
+		require.GreaterOrEqual(t, time.Since(began), 10*DefaultLength)
+	})
+}
+
+func TestATakedownThatIsUnderWayOutwaitsALeaseThatARestoreShows(t *testing.T) {
+	simulate(t, member.Newest, func(t *testing.T, c *cluster) {
+		c.cut(5)
+		c.elect(2)
+		time.AfterFunc(DefaultLength/2, func() { c.noteLost(10 * DefaultLength) })
+		require.GreaterOrEqual(t, c.takeDown(withdrawal), 10*DefaultLength)
+	})
+}
+
+func TestALeaseThatIsLengthenedJustAfterARecoveryIsNotThatOfGivenUpNodes(t *testing.T) {
+	simulate(t, member.Newest, func(t *testing.T, c *cluster) {
+		c.change(func() { c.history = member.NewHistory(true).GivingUpNodes() })
+		c.elect(2)
+		time.Sleep(time.Second)
+		c.setLength(10 * DefaultLength)
+		require.Less(t, c.takeDown(withdrawal), DefaultLength+tolerance)
 	})
 }

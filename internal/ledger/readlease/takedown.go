@@ -24,6 +24,16 @@ const (
 // During an upgrade it can't promise that of nodes that still run release 0.4. It returns those of them
 // that have not confirmed.
 func (k *Keeper) AwaitTakedown(ctx context.Context) (unconfirmed []member.ID, err error) {
+	for {
+		lost := LostIn(k.Ledger)
+		unconfirmed, err = k.awaitLeases(ctx)
+		if err != nil || !LostIn(k.Ledger).addsTo(lost) { // as a restore may have done meanwhile
+			return unconfirmed, err
+		}
+	}
+}
+
+func (k *Keeper) awaitLeases(ctx context.Context) (unconfirmed []member.ID, err error) {
 	leases, err := k.findLeases(ctx)
 	if err != nil {
 		return nil, err

@@ -150,7 +150,7 @@ func memberAt(ctx context.Context, url string) (member.Member, error) {
 }
 
 // successions asks a member, or one of the URLs that the worker joined by. A failure gives none, and the worker asks again.
-func (c Config) successions(ctx context.Context, at member.Member) (all []peer.Succession) {
+func (c Config) successions(ctx context.Context, at member.Member) (all []peer.Succession, mayGrow bool) {
 	const maxReply = 1 << 20
 	ctx, cancel := context.WithTimeout(ctx, othersWithin)
 	defer cancel()
@@ -160,15 +160,15 @@ func (c Config) successions(ctx context.Context, at member.Member) (all []peer.S
 	}
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, strings.TrimSuffix(url, "/")+directory.SuccessionsPath, nil)
 	if err != nil {
-		return nil
+		return nil, false
 	}
 	reply, err := http.DefaultClient.Do(request)
 	if err != nil {
-		return nil
+		return nil, false
 	}
 	defer reply.Body.Close()
 	_ = json.NewDecoder(io.LimitReader(reply.Body, maxReply)).Decode(&all) // each is checked by its signature
-	return all
+	return all, reply.StatusCode == http.StatusServiceUnavailable
 }
 
 // hostname lets an operator find the machine of a worker that status names.

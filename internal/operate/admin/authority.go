@@ -3,6 +3,7 @@ package admin
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"net/http"
 	"slices"
 
@@ -31,31 +32,30 @@ func Authorities(l *ledger.Ledger) (trusted []peer.Authority) {
 	return trusted
 }
 
-const successionsSetting = "successions/v1"
+// Successions lists the rotations that the outgoing secret has signed.
+func Successions(l *ledger.Ledger) []peer.Succession {
+	value, _ := l.Setting(ledger.Successions)
+	return parseSuccessions(value)
+}
 
-// Successions lists the rotations that the outgoing secret has signed, oldest first.
-func Successions(l *ledger.Ledger) (all []peer.Succession) {
-	_ = readSetting(l, successionsSetting, &all) // only this file writes it
+func parseSuccessions(value []byte) (all []peer.Succession) {
+	_ = json.Unmarshal(value, &all) // none if there is no value
 	return all
 }
 
-// restoreSuccessions adds a backup's to those of the ledger, since a worker may have missed any of them.
-func (d *decider) restoreSuccessions(ctx context.Context, backup *ledger.Ledger) error {
-	missing := func() []peer.Succession {
-		present := Successions(d.Ledger)
-		return slices.DeleteFunc(Successions(backup), func(s peer.Succession) bool {
-			return slices.ContainsFunc(present, func(p peer.Succession) bool { return p.From == s.From && p.To == s.To })
-		})
-	}
-	if len(missing()) == 0 {
-		return nil
-	}
-	_, err := d.submit(ctx, func(cmd *ledger.Command) error {
-		d.restOn(cmd, successionsSetting)
-		cmd.Settings = append(cmd.Settings, jsonSetting(successionsSetting, append(Successions(d.Ledger), missing()...)))
-		return nil
+// addSuccessions adds those of a backup or a disk to the ledger's, since a worker may have missed any of them.
+func (d *decider) addSuccessions(ctx context.Context, others []peer.Succession) error {
+	return d.note(ctx, func() (cmd ledger.Command, isNews bool) {
+		d.restOn(&cmd, ledger.Successions)
+		all := Successions(d.Ledger)
+		for _, s := range others {
+			if !slices.ContainsFunc(all, func(p peer.Succession) bool { return p.From == s.From && p.To == s.To }) {
+				all, isNews = append(all, s), true
+			}
+		}
+		cmd.Settings = []ledger.Setting{jsonSetting(ledger.Successions, all)}
+		return cmd, isNews
 	})
-	return err
 }
 
 // secretHandler takes the cluster through a rotation of its secret.
@@ -89,8 +89,8 @@ func (h *secretHandler) trustAuthority(r *http.Request, req api.AuthorityRequest
 		}
 		for _, from := range trusted { // there are several if a rotation was left unfinished
 			if next := (peer.Succession{From: from, To: req.Authority, Signature: req.Endorsement}); next.IsGenuine() {
-				h.restOn(cmd, successionsSetting)
-				cmd.Settings = append(cmd.Settings, jsonSetting(successionsSetting, append(Successions(h.Ledger), next)))
+				h.restOn(cmd, ledger.Successions)
+				cmd.Settings = append(cmd.Settings, jsonSetting(ledger.Successions, append(Successions(h.Ledger), next)))
 			}
 		}
 		tokens, err := h.adminTokens()

@@ -6,14 +6,14 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wick-cluster/wick/internal/cluster/peer"
-	"github.com/wick-cluster/wick/internal/known"
+	"github.com/wick-cluster/wick/internal/ledger"
 )
 
 // follows records a rotation from one secret to a new one.
 func (f *follower) follows(t *testing.T, old peer.Secret) peer.Secret {
 	next := peer.NewSecret()
 	s := peer.Succession{From: old.Authority(), To: next.Authority(), Signature: old.Endorse(next.Authority())}
-	f.sets(t, successionsSetting, string(jsonSetting(successionsSetting, append(Successions(f.leader), s)).Value))
+	f.sets(t, ledger.Successions, string(jsonSetting(ledger.Successions, append(Successions(f.leader), s)).Value))
 	require.Contains(t, f.trustedAfter(old), next.Authority())
 	return next
 }
@@ -40,5 +40,5 @@ func TestAWorkerFollowsARotationThatNoRestoredBackupHas(t *testing.T) {
 	second := lost.follows(t, first)
 	disk, recovered := lost.takeNote(t), lost.successor(t, 1)
 	recovered.returnsWith(t, disk)
-	known.Bug(t, "does not contain", func(t require.TestingT) { require.Contains(t, recovered.trustedAfter(first), second.Authority()) })
+	require.Contains(t, recovered.trustedAfter(first), second.Authority())
 }

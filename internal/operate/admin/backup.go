@@ -121,6 +121,11 @@ func (h *backupHandler) mergeBackup(ctx context.Context, b *backup.Backup) (_ ap
 	if err := h.set(ctx, h.Ledger.BeginRestore(h.Self)); err != nil {
 		return *result, err
 	}
+	if restore.Trusted && h.lacksLeasesOf(restore) {
+		if err := h.merger.noteLostLeases(ctx, new(readlease.RecordOf(b.Ledger)), restore.Source); err != nil {
+			return *result, err
+		}
+	}
 	source := merging{Source: restore.Source, unrecorded: restore.Trusted && restore.Unstamped, stale: true}
 	if err := h.merger.merge(ctx, source, plan, result); err != nil {
 		return *result, err
@@ -130,7 +135,7 @@ func (h *backupHandler) mergeBackup(ctx context.Context, b *backup.Backup) (_ ap
 		if err := h.restoreReadLease(ctx, b.Ledger); err != nil {
 			return *result, err
 		}
-		if err := h.restoreSuccessions(ctx, b.Ledger); err != nil {
+		if err := h.addSuccessions(ctx, Successions(b.Ledger)); err != nil {
 			return *result, err
 		}
 	}
@@ -209,30 +214,6 @@ func (d *decider) asTarget(ctx context.Context, key backup.Key) backup.Cluster {
 
 func (d *decider) backupKey(r *http.Request) backup.Key {
 	return backup.Key{Seals: d.Cluster.Identity().BackupKey, Opens: append(d.Cluster.BackupKeys(), clusterfile.LentBackupKeys(r)...)}
-}
-
-// restoreReadLease takes over a backup's longer lease, unless the ledger has a length of its own.
-// A node that was left out of a recovery may still hold such a lease, and takedowns must wait for it.
-func (h *backupHandler) restoreReadLease(ctx context.Context, backup *ledger.Ledger) error {
-	_, hasLength := h.Ledger.Setting(ledger.ReadLease)
-	if isBeforeRecovery := backup.AwaitsRestore(h.Consensus.History()); isBeforeRecovery || !hasLength {
-		if err := h.merger.noteEarlierLease(ctx, readlease.LengthIn(backup)); err != nil {
-			return err
-		}
-	}
-	restored := readlease.Length{Current: readlease.LengthIn(backup).Current}
-	setting := restored.Setting()
-	if restored.Current <= readlease.DefaultLength {
-		return nil
-	}
-	_, err := h.submit(ctx, func(cmd *ledger.Command) error {
-		h.restOn(cmd, setting.Name)
-		if _, isSet := h.Ledger.Setting(setting.Name); !isSet {
-			cmd.Settings = append(cmd.Settings, setting)
-		}
-		return nil
-	})
-	return err
 }
 
 // removeRevoked takes out the members whose removal a backup has brought back. The coordinator would do so a moment later.

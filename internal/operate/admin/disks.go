@@ -12,7 +12,6 @@ import (
 	"github.com/wick-cluster/wick/internal/cluster/peer"
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/ledger/merge"
-	"github.com/wick-cluster/wick/internal/ledger/readlease"
 	"github.com/wick-cluster/wick/internal/operate/admin/backup"
 	"github.com/wick-cluster/wick/internal/operate/api"
 	"github.com/wick-cluster/wick/internal/sleep"
@@ -87,10 +86,11 @@ func (m *merger) mergeDisk(ctx context.Context, file *decisions.File) error {
 		}
 		err := file.MergeInto(m.Ledger, func(source merge.Source, old bool) error {
 			source.Awaited = m.awaitsRestore()
-			if isLost := file.LeaseLength().Longest() > readlease.LengthIn(m.Ledger).Longest(); isLost || source.Awaited {
-				if err := m.noteEarlierLease(ctx, file.LeaseLength()); err != nil {
-					return err
-				}
+			if err := m.noteLostLeases(ctx, file.Leases(), source); err != nil {
+				return err
+			}
+			if err := m.addSuccessions(ctx, parseSuccessions(file.Successions())); err != nil {
+				return err
 			}
 			return m.mergeFile(ctx, merging{Source: source, unrecorded: old})
 		})

@@ -15,6 +15,7 @@ import (
 	"io"
 	"net/http"
 	"sync"
+	"time"
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/ledger"
@@ -35,6 +36,9 @@ const (
 	maxIdempotencyKey = 255
 	// maxKeptAnswer bounds an answer once it is compressed. A repeat of a request with a larger one is answered anew.
 	maxKeptAnswer = 64 << 10
+	// keepAnswerTimeout outlasts an election. After a longer outage the answer goes out unkept, before a client
+	// or a proxy gives up on it, since it may have the only copy of a new token.
+	keepAnswerTimeout = 20 * time.Second
 )
 
 var (
@@ -172,7 +176,7 @@ func (h *Handler) keepAnswer(r *http.Request, k *keyedRequest, held *heldAnswer)
 		return
 	}
 	// The request itself may have revoked its token.
-	ctx, cancel := context.WithTimeout(commit.Provided(context.WithoutCancel(r.Context()), nil), commitTimeout)
+	ctx, cancel := context.WithTimeout(commit.Provided(context.WithoutCancel(r.Context()), nil), keepAnswerTimeout)
 	defer cancel()
 	if err == nil {
 		_, err = h.Commit.Commit(ctx, ledger.Command{Once: k.derive("answer"), Answer: sealed})

@@ -239,3 +239,25 @@ func TestASuccessIsRememberedThoughAnElectionFollowsItsChange(t *testing.T) {
 		require.Equal(t, first.Body.String(), repeat.Body.String())
 	})
 }
+
+// failsBeforeItAnswers loses its majority just when an answer is to be kept.
+type failsBeforeItAnswers struct{ Committer }
+
+func (f failsBeforeItAnswers) Commit(ctx context.Context, cmd ledger.Command) (*ledger.Result, error) {
+	if keepsAnAnswer(cmd) {
+		<-ctx.Done()
+		return nil, ctx.Err()
+	}
+	return f.Committer.Commit(ctx, cmd)
+}
+
+func TestAnAnswerThatCanNotBeKeptGoesOutBeforeAClientGivesUp(t *testing.T) {
+	f := newFollower(t)
+	f.handler.Commit = failsBeforeItAnswers{f}
+	synctest.Test(t, func(t *testing.T) {
+		began := time.Now()
+		reply := f.sendWith(t, "POST /tokens/cms", "", api.IdempotencyHeader, "one")
+		require.Contains(t, reply.Body.String(), `"token"`)
+		require.Less(t, time.Since(began), 30*time.Second)
+	})
+}

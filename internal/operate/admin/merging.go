@@ -175,3 +175,21 @@ func (m *merger) mergeKeys(rotations []ledger.Setting) ([]ledger.Setting, error)
 	}
 	return ring.Merge(other), nil
 }
+
+// note commits what a backup or a disk shows beside its decisions, unless the ledger has that. It works the
+// command out again whenever one of its conditions fails.
+func (d *decider) note(ctx context.Context, work func() (_ ledger.Command, isNews bool)) error {
+	for {
+		cmd, isNews := work()
+		if !isNews {
+			return nil
+		}
+		result, err := d.Commit.Commit(ctx, cmd)
+		if err != nil {
+			return outcomeUnknown(err)
+		}
+		if err := d.current(ctx); err != nil || result.Refused != ledger.Unmet {
+			return err
+		}
+	}
+}

@@ -1,7 +1,6 @@
 package admin
 
 import (
-	"context"
 	"net/http"
 	"time"
 
@@ -40,6 +39,7 @@ func (h *leaseHandler) setReadLeaseLength(r *http.Request, req api.ReadLease) (a
 	}
 	h.Log.Info("read lease changed", "seconds", req.Length)
 	if next.Outstanding == 0 {
+		_ = h.takedowns.merger.writeDisks(r.Context()) // so that a recovery finds the length; each node keeps trying
 		h.ReadLease.AwaitLongerLeases(r.Context())
 		return req, nil
 	}
@@ -53,20 +53,4 @@ func (h *leaseHandler) setReadLeaseLength(r *http.Request, req api.ReadLease) (a
 		return api.ReadLease{}, outcomeUnknown(err)
 	}
 	return req, nil
-}
-
-// noteEarlierLease has takedowns allow for a length that a backup or a disk knows.
-func (m *merger) noteEarlierLease(ctx context.Context, length readlease.Length) error {
-	for {
-		cmd, isNews := readlease.NoteEarlierLength(m.Ledger, m.Consensus.History(), length)
-		if !isNews {
-			return nil
-		}
-		if _, err := m.Commit.Commit(ctx, cmd); err != nil {
-			return outcomeUnknown(err)
-		}
-		if err := m.current(ctx); err != nil {
-			return err
-		}
-	}
 }

@@ -42,6 +42,7 @@ type Store interface {
 	WriteNote(name string, data []byte) error
 	RenameNote(from, to string) error
 	AppendNote(name string, data []byte, sync bool) error
+	ReserveNote(name string, room int) error
 	RemoveNote(name string) error
 }
 
@@ -56,8 +57,10 @@ type frame struct {
 	Nonces *ledger.Nonces `cbor:"4,keyasint,omitempty"`
 	// Version is the cluster's at the state's head. Programs of versions 5 and 6 left it out.
 	Version member.Version `cbor:"5,keyasint,omitempty"`
-	// Lease is the length of read leases, which a node that a recovery gives up may still go by.
-	Lease *readlease.Length `cbor:"6,keyasint,omitempty"`
+	// Leases says how long a node that a recovery gives up may still serve. Programs before version 8 left it out.
+	Leases *readlease.Record `cbor:"6,keyasint,omitempty"`
+	// Successions is the ledger's setting of that name, if it has changed since the frame before.
+	Successions []byte `cbor:"7,keyasint,omitempty"`
 }
 
 func newFrame(state merge.State, catalog uint64) frame {
@@ -125,8 +128,9 @@ func readOutline(store Store) (o outline, _ error) {
 // summary is the frames, joined, without their titles.
 type summary struct {
 	merge.State
-	nonces ledger.Nonces
-	lease  readlease.Length
+	nonces      ledger.Nonces
+	leases      *readlease.Record
+	successions []byte
 }
 
 // isIn reports whether a ledger has been through all of the frames. A failed read counts as no.
@@ -155,6 +159,7 @@ type File struct {
 	version member.Version
 	// size is the file's, and base is what it was after the last rewrite. Size is zero if nothing may be appended.
 	size, base     int
+	reserved       int  // the size up to which the disk has set room aside
 	hasOld         bool // the notes of an earlier release are still there
 	oldCredentials bool // and the credentials are theirs
 	foreign        bool // and their deletions may be another cluster's
@@ -201,8 +206,11 @@ func (f *File) take(frames []frame) {
 	for _, next := range frames {
 		all.Trail = append(all.Trail, next.State.Trail...)
 		f.catalog, f.version = next.Catalog, next.Version
-		if next.Lease != nil {
-			f.summary.lease = *next.Lease
+		if len(next.State.Heads) > 0 {
+			f.summary.leases = next.Leases
+		}
+		if next.Successions != nil {
+			f.summary.successions = next.Successions
 		}
 		if next.Nonces != nil {
 			f.summary.nonces = f.summary.nonces.Then(*next.Nonces)
@@ -243,8 +251,11 @@ func (f *File) Revoked() (ids []string) {
 	return ids
 }
 
-// LeaseLength is the one that the file had when the node started, or zero.
-func (f *File) LeaseLength() readlease.Length { return f.awaited.lease }
+// Leases is the record that the file had when the node started, or nil.
+func (f *File) Leases() *readlease.Record { return f.awaited.leases }
+
+// Successions is the setting that the file had when the node started, or nil.
+func (f *File) Successions() []byte { return f.awaited.successions }
 
 // source gives all that the file holds.
 func (f *File) source() (merge.Source, error) {

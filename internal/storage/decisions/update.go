@@ -1,8 +1,10 @@
 package decisions
 
 import (
+	"bytes"
 	"errors"
 	"iter"
+	"reflect"
 	"slices"
 
 	"github.com/wick-cluster/wick/internal/ledger"
@@ -48,7 +50,7 @@ func (f *File) MergeInto(l *ledger.Ledger, take func(source merge.Source, old bo
 var ErrUnmerged = errors.New("the ledger has not merged this disk's decisions yet")
 
 // Update makes the file hold, durably, all of the ledger's restrictions, tombstones and credentials.
-func (f *File) Update(l *ledger.Ledger) (err error) {
+func (f *File) Update(l *ledger.Ledger) error {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if err := f.load(); err != nil {
@@ -57,6 +59,15 @@ func (f *File) Update(l *ledger.Ledger) (err error) {
 	if stamped, err := l.HasTerms(); !stamped {
 		return err
 	}
+	err := f.update(l, true)
+	if isFull(err) {
+		err = f.update(l, false)
+	}
+	f.reserve(l.TitleCount())
+	return err
+}
+
+func (f *File) update(l *ledger.Ledger, hasRoom bool) (err error) {
 	changed, catalog, known := l.ChangedSince(f.catalog)
 	view, err := l.View()
 	if err != nil {
@@ -77,6 +88,9 @@ func (f *File) Update(l *ledger.Ledger) (err error) {
 	sameForm := f.version == view.Version // a higher version may keep more of titles that have not changed
 	if known && sameLog && sameForm && f.size > 0 && f.size < 2*f.base+slack {
 		return f.append(view, changed)
+	}
+	if !hasRoom && sameLog && f.size > 0 {
+		return f.appendDifferences(view)
 	}
 	return f.rewrite(view)
 }
@@ -108,7 +122,8 @@ func (f *File) append(view *ledger.View, changed []media.TitleID) error {
 		if err != nil {
 			return err
 		}
-		if len(changed)+len(next.State.Trail)+len(next.State.Credentials) == 0 && *next.Lease == f.summary.lease {
+		news := len(changed) + len(next.State.Trail) + len(next.State.Credentials) + len(next.Successions)
+		if news == 0 && reflect.DeepEqual(next.Leases, f.summary.leases) {
 			return nil
 		}
 		data := next.encode()
@@ -149,9 +164,9 @@ func (f *File) writeNext(view *ledger.View) (written []frame, size int, _ error)
 }
 
 func (f *File) rewrite(view *ledger.View) error {
-	f.size = 0
 	frames, size, err := f.writeNext(view)
 	if err == nil {
+		f.size, f.reserved = 0, 0 // if this fails, either file may be there
 		err = f.store.RenameNote(nextName, fileName)
 	}
 	if err != nil {
@@ -205,6 +220,9 @@ func lastFrame(view *ledger.View, state merge.State, has summary) (frame, error)
 	nonces, noncesErr := view.Nonces(has.nonces.End())
 	last := newFrame(state, view.CatalogVersion)
 	last.Nonces, last.Version = &nonces, view.Version
-	last.Lease = new(readlease.LengthIn(view))
+	last.Leases = new(readlease.RecordOf(view))
+	if successions, _ := view.Setting(ledger.Successions); !bytes.Equal(successions, has.successions) {
+		last.Successions = successions
+	}
 	return last, errors.Join(err, noncesErr)
 }

@@ -80,3 +80,19 @@ func (s *Store) AppendNote(name string, data []byte, sync bool) error {
 		return cmp.Or(err, f.Close())
 	})
 }
+
+// ReserveNote sets room aside for appends to a note, where the file system can do that. The note's size stays.
+func (s *Store) ReserveNote(name string, room int) error {
+	return s.monitor.watch(func() error {
+		path := filepath.Join(s.files.root, name)
+		info, err := s.disk.Stat(path)
+		if err != nil {
+			return err
+		}
+		f, err := s.disk.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+		if err != nil {
+			return err
+		}
+		return cmp.Or(f.Preallocate(info.Size(), int64(room)), f.Close())
+	})
+}

@@ -12,6 +12,9 @@ import (
 type Lack struct {
 	Titles, Segments, Deletions int
 	Decisions                   int // about titles, tokens and keys, which a restore would take over
+	// OfDeleted is a deleted title of which it has a revision that the deletion never saw, or empty. A restore
+	// brings that only after an undeletion, so the counts leave it out.
+	OfDeleted string
 }
 
 // ErrStranger means that a backup is not known to be of the same cluster as another.
@@ -39,6 +42,9 @@ func (b *Backup) Lacks(earlier *Backup) (lack Lack, _ error) {
 		return lack, err
 	}
 	lack = Lack{Titles: plan.Revisions, Deletions: plan.Tombstones, Decisions: plan.Decisions}
+	if len(plan.StillDeleted) > 0 {
+		lack.OfDeleted = plan.StillDeleted[0]
+	}
 	own, credentialsErr := b.Credentials()
 	hashSecrets(own)
 	hashSecrets(source.Credentials)

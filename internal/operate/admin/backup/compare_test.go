@@ -11,7 +11,7 @@ import (
 	"github.com/wick-cluster/wick/internal/media"
 )
 
-func TestABackupLacksNothingOfATitleThatStaysDeleted(t *testing.T) {
+func TestWhatABackupLacksOfATitleThatStaysDeletedIsNamedApart(t *testing.T) {
 	lost := empty().must(t, replaceWith(first))
 	back := lost.rolledBack(t, lost.snapshot(t))
 	newer := lost.must(t, replaceWith(second)).current(t, "a")
@@ -30,8 +30,17 @@ func TestABackupLacksNothingOfATitleThatStaysDeleted(t *testing.T) {
 
 	back.must(t, ledger.Command{Delete: []ledger.Deletion{{ID: "a", Whole: true}}})
 	assert.Empty(t, back.merge(t, file, keyOf(1)).Restricted, "the backup did not delete it")
-	assert.Zero(t, lacks())
+	assert.Equal(t, Lack{OfDeleted: "a"}, lacks())
 
 	back.must(t, replaceWith(third))
 	assert.Positive(t, lacks().Segments, "a restore would now bring them")
+}
+
+func TestABackupLacksNothingOfATitleThatWasDeletedAfterIt(t *testing.T) {
+	c := empty().must(t, replaceWith(first)).must(t, replaceWith(second))
+	earlier := c.backUp(t)
+	c.must(t, ledger.Command{Delete: []ledger.Deletion{{ID: "a", Whole: true}}})
+	lack, err := read(t, c.backUp(t)).Lacks(read(t, earlier))
+	require.NoError(t, err)
+	assert.Zero(t, lack)
 }

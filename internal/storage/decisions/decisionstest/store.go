@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"syscall"
 )
 
 // Store is a decisions.Store. The zero value is an empty one.
@@ -14,6 +15,9 @@ type Store struct {
 	notes map[string][]byte
 	// Fault, if set, fails every write. An append then leaves half of its data.
 	Fault error
+	// Full fails every write that needs more room than was reserved.
+	Full     bool
+	reserved map[string]int
 	// Written counts the bytes of all writes.
 	Written int
 	// Largest is the most bytes that one read or write has had.
@@ -47,6 +51,7 @@ func (s *Store) RenameNote(from, to string) error {
 	if s.Fault == nil {
 		s.notes[to] = s.notes[from]
 		delete(s.notes, from)
+		delete(s.reserved, to)
 	}
 	return s.Fault
 }
@@ -55,6 +60,9 @@ func (s *Store) RenameNote(from, to string) error {
 func (s *Store) WriteNote(name string, data []byte) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if s.Full {
+		return syscall.ENOSPC
+	}
 	if s.Fault == nil {
 		s.put(name, nil, data)
 	}
@@ -65,11 +73,25 @@ func (s *Store) WriteNote(name string, data []byte) error {
 func (s *Store) AppendNote(name string, data []byte, _ bool) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if s.Full && len(s.notes[name])+len(data) > s.reserved[name] {
+		return syscall.ENOSPC
+	}
 	if s.Fault != nil {
 		data = data[:len(data)/2]
 	}
 	s.put(name, s.notes[name], data)
 	return s.Fault
+}
+
+// ReserveNote sets room aside for appends to one note.
+func (s *Store) ReserveNote(name string, room int) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.Full {
+		return syscall.ENOSPC
+	}
+	s.reserved = map[string]int{name: len(s.notes[name]) + room}
+	return nil
 }
 
 // RemoveNote removes a note.
