@@ -6,4 +6,4 @@
 - **Fix:** A restore of the cluster's own backup adds those that the ledger lacks. A worker follows them in any order, since backups come in any order.
 - **Test:** `TestARestoreBringsBackTheRotationsThatAWorkerMissed`.
 - **Cost:** One more command in such a restore.
-- **Still open:** The nodes' files of decisions don't keep the signatures. So the worker still exits if it returns before the restore, or if the backup is older than the rotation: `TestAWorkerFollowsARotationThatNoRestoredBackupHas`. A new field in those files would mend it, and was not tried.
+- **Later:** [The disks keep them too](a-worker-exited-during-a-recovery.md).

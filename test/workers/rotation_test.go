@@ -7,6 +7,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -30,8 +31,10 @@ func TestAWorkerWorksOnThroughARotationOfTheSecret(t *testing.T) {
 	assert.NotContains(t, worker.Log(), "joining again")
 }
 
-func TestAWorkerThatSleptThroughARotationWorksOn(t *testing.T) {
-	c := rig.Up(t, rig.Options{})
+const isBack, isLost = "following a new coordinator", "older than this one's secret"
+
+// sleepThroughARotation has a worker miss a rotation and whatever follows it. Said searches its log from then on.
+func sleepThroughARotation(t *testing.T, c *rig.Cluster, then func()) (said func(string) bool) {
 	worker := startWorkers(c, c.Nodes[0], 1)[0]
 	worker.Send(syscall.SIGSTOP)
 	rig.Kill(c.Nodes...) // so that no news waits in its sockets
@@ -40,11 +43,31 @@ func TestAWorkerThatSleptThroughARotationWorksOn(t *testing.T) {
 	}
 	c.Coordinator()
 	rig.Run(t, rig.Binary(t), "secret", "rotate", "--cluster", filepath.Join(c.Dir, local.ClusterFileName))
+	then()
 
-	const isBack, isLost = "following a new coordinator", "older than this one's secret"
 	before := len(worker.Log())
-	said := func(text string) bool { return strings.Contains(worker.Log()[before:], text) }
 	worker.Send(syscall.SIGCONT)
+	return func(text string) bool { return strings.Contains(worker.Log()[before:], text) }
+}
+
+func TestAWorkerThatSleptThroughARotationWorksOn(t *testing.T) {
+	said := sleepThroughARotation(t, rig.Up(t, rig.Options{}), func() {})
+	rig.Await(t, "the worker meets a member", func() bool { return said(isBack) || said(isLost) })
+	require.False(t, said(isLost))
+}
+
+func TestAWorkerThatSleptThroughARotationWaitsForARecovery(t *testing.T) {
+	c := rig.Up(t, rig.Options{})
+	said := sleepThroughARotation(t, c, func() {
+		rig.Kill(c.Nodes...)
+		for _, n := range c.Nodes {
+			rig.Run(t, "rm", "-r", filepath.Join(n.Data, "raft"), filepath.Join(n.Data, "ledger"))
+			n.Start()
+		}
+	})
+	const pastItsPatience = 25 * time.Second
+	require.Never(t, func() bool { return said(isLost) }, pastItsPatience, time.Second)
+	rig.Run(t, rig.Binary(t), "recover", "--accept-loss", "--no-backup", "--cluster", filepath.Join(c.Dir, local.ClusterFileName))
 	rig.Await(t, "the worker meets a member", func() bool { return said(isBack) || said(isLost) })
 	require.False(t, said(isLost))
 }
