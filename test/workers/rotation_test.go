@@ -68,6 +68,6 @@ func TestAWorkerThatSleptThroughARotationWaitsForARecovery(t *testing.T) {
 	const pastItsPatience = 25 * time.Second
 	require.Never(t, func() bool { return said(isLost) }, pastItsPatience, time.Second)
 	rig.Run(t, rig.Binary(t), "recover", "--accept-loss", "--no-backup", "--cluster", filepath.Join(c.Dir, local.ClusterFileName))
-	rig.Await(t, "the worker meets a member", func() bool { return said(isBack) || said(isLost) })
+	rig.Await(t, "the worker meets a member", func() bool { return said(`"joined"`) || said(isBack) || said(isLost) })
 	require.False(t, said(isLost))
 }
