@@ -20,4 +20,4 @@ A list of errors said which faults of a source last. Each test of connectors fou
 ## Wrong guesses
 The first design marked a member as unfit for a title when another could read it. After an outage of the whole store, that would have kept the title from sound members for ten minutes. A failed read is now only handed on.
 
-The folder's times were expected to tell every deletion from a dropped share. They can't where a mount point was changed after the machine's boot and after the film, at a node that never read the film. That case is in the known issues. So is a notice in place of a small file of subtitles, which looks just like an edit.
+The folder's times were expected to tell every deletion from a dropped share. They can't where a mount point was changed after the machine's boot and after the film, at a node that never read the film. That case is in the known issues. Such a node sees just what it would after a deletion: a folder that is old enough, has changed since, and lacks the file. Only a minute's doubt about every deleted file would close it, which was rejected above.

@@ -18,6 +18,8 @@ const (
 	SurvivorsPrefix = "survivors/"
 	// SuspectPrefix and a track's name say that a node which erred has worked on it. The value is that node's id.
 	SuspectPrefix = "suspect/"
+	// BrokenPrefix and a track's name say why its source is at fault, until that is mended.
+	BrokenPrefix = "broken/"
 	// ProfilePrefix and a name hold a ladder that titles can be imported with.
 	ProfilePrefix = "profile/v1/"
 	// PrewarmPaused stops background prewarm.

@@ -270,3 +270,21 @@ func TestAnExpiredURLBreaksItsTitleOnceItHasLasted(t *testing.T) {
 	mended.Store(true)
 	l.Wick("warm", "film0", "--wait")
 }
+
+func TestAFileThatIsPutBackLeavesNoFailureAtTheCoordinator(t *testing.T) {
+	rig.Parallel(t)
+	l := newLibrary(t, 1)
+	var mended atomic.Bool
+	l.fail(func() bool { return !mended.Load() }, http.NotFound)
+	require.NotEqual(t, http.StatusOK, (<-watching(l.Nodes[0], l.films[0])).Status)
+	failed := time.Now()
+	rig.Await(t, "status calls the title broken", func() bool { return strings.Contains(attention(t, l.Cluster), "Title film0 is broken") })
+
+	mended.Store(true)
+	rig.Await(t, "the title is healthy", func() bool {
+		title, err := l.Nodes[0].API.Title(t.Context(), "film0")
+		return err == nil && title.Health.State == api.Healthy
+	})
+	require.Less(t, time.Since(failed), 25*time.Second, "the failure only ran out")
+	(<-watching(l.Nodes[0], l.films[0])).Whole(t)
+}

@@ -51,6 +51,7 @@ type feeder struct {
 	heard   news
 	needs   atomic.Pointer[[]prewarm.Need] // as the planner last listed them
 	outlook atomic.Pointer[prewarm.Outlook]
+	broken  []ledger.Setting // as the planner's goroutine last saw them
 }
 
 func (f *feeder) carries(slots float64) *wire.Audience {
@@ -113,6 +114,7 @@ func (t *term) feed(planner *prewarm.Planner, withPins bool) error {
 	heard.tell(time.Now(), planner)
 	t.set(planner.Keep(time.Now()))
 	if withPins {
+		t.endRestsOfMended(planner)
 		t.unpin(planner.Pin(t.pins()))
 		t.feeder.needs.Store(new(planner.Needs()))
 		t.feeder.outlook.Store(planner.Outlook())
@@ -126,6 +128,23 @@ func (t *term) feed(planner *prewarm.Planner, withPins bool) error {
 		t.offer(batch[[]media.Key]{pinned, rest})
 	}
 	return errors.Join(pinErr, err)
+}
+
+// endRestsOfMended has the queue and the planner forget the failures of titles that the ledger no longer calls broken.
+func (t *term) endRestsOfMended(planner *prewarm.Planner) {
+	before := t.feeder.broken
+	t.feeder.broken = t.Ledger.Settings(ledger.BrokenPrefix)
+	mended := map[media.TitleID]bool{}
+	for _, s := range before {
+		if _, lasts := t.Ledger.Setting(s.Name); !lasts {
+			title := media.TitleID(strings.TrimPrefix(s.Name, ledger.BrokenPrefix)).Base()
+			mended[title] = true
+			planner.EndRest(title)
+		}
+	}
+	if len(mended) > 0 {
+		t.post(func(time.Time) { t.queue.Mended(mended) })
+	}
 }
 
 // offer returns once the queue has the keys, so that the next figure for its room counts them.

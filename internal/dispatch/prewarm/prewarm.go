@@ -167,10 +167,15 @@ func (p *Planner) wake(now time.Time) {
 	}
 	slices.Sort(woken) // so that a simulation repeats
 	for _, id := range woken {
-		delete(p.rests, id)
-		if p.titles[id] != nil {
-			p.rank(p.titles[id])
-		}
+		p.EndRest(id)
+	}
+}
+
+// EndRest lets a title have work again.
+func (p *Planner) EndRest(id media.TitleID) {
+	delete(p.rests, id)
+	if p.titles[id] != nil {
+		p.rank(p.titles[id])
 	}
 }
 

@@ -113,6 +113,16 @@ func (q *Queue) mended(id media.TitleID) {
 	delete(q.unreadable, id)
 }
 
+// Mended takes a member's word that the sources of some titles are sound again. Their segments may be tried at once.
+func (q *Queue) Mended(titles map[media.TitleID]bool) {
+	for file, t := range q.troubles {
+		if titles[file.Base()] {
+			clear(t.failed)
+			q.mended(file)
+		}
+	}
+}
+
 // forgive forgets troubles that are old.
 func (q *Queue) forgive(now time.Time) {
 	if now.Sub(q.forgiven) < failedFor {

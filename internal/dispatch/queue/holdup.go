@@ -71,12 +71,27 @@ func (q *Queue) noteHoldUp(now time.Time, l *lease) {
 		return
 	}
 	// Only a job that is believed has been tried on a second node.
-	silent := lasted(l.waiting, wire.AnswerWithin) && j.want.believed(now)
+	silent := lasted(l.waiting, wire.AnswerWithin) && j.want.believed(now) && q.silentForAll(now, j)
 	listable := silent && len(q.unreadable) < maxListed
 	_, listed := q.unreadable[j.file()]
 	if listed || listable {
 		q.unreadable[j.file()] = now
 	}
+}
+
+// silentForAll reports whether a job's source holds up every lease, and a second worker has tried it, if there is one.
+// One node alone may lack a route to the store.
+func (q *Queue) silentForAll(now time.Time, j *job) bool {
+	for _, l := range j.leases {
+		if l.waiting.IsZero() || now.Sub(l.waiting) < wire.SlightHoldUp {
+			return false
+		}
+	}
+	another := func(w *worker) bool { return j.leaseOn(w) == nil && !w.guest() }
+	if len(j.leases) > 1 || slices.ContainsFunc(j.failedOn, another) {
+		return true
+	}
+	return !slices.ContainsFunc(q.workers, func(w *worker) bool { return j.fits(w, j.failedOn) })
 }
 
 // behindOthers reports whether a lease that does not rank as a start finds its worker's slots taken

@@ -193,3 +193,14 @@ func TestAJobThatOnceHadNoWorkerOnlyWaitsItsTurnWhenTheyAreBack(t *testing.T) {
 	require.NotEmpty(t, r.grants)
 	require.Empty(t, r.answers)
 }
+
+func TestOneMemberThatWaitsForASourceHasNoStartRefused(t *testing.T) {
+	r, k := newRig(t, 3, 8), key("film", 5)
+	r.ask(1, need(k))
+	r.cutOff.Add(r.holders(k)[0])
+	for range 10 {
+		r.restate(need(k), 500*time.Millisecond)
+		require.Empty(t, r.View(r.now).Unreadable)
+	}
+	require.Len(t, r.holders(k), 2)
+}

@@ -87,6 +87,7 @@ type rig struct {
 	tight      bool
 	hung       member.Set    // all their leases are stuck
 	stalled    media.TitleID // its leases wait for their source
+	cutOff     member.Set    // all their leases wait for their sources
 	slowHost   bool          // every save waits for it
 	verdicts   []wire.Verdict
 	crawling   bool // but still get some CPU time
@@ -158,7 +159,7 @@ func (r *rig) report() {
 				if !r.crawling {
 					report.Hung = report.Stuck
 				}
-			} else if held.Key.Title == r.stalled {
+			} else if held.Key.Title == r.stalled || r.cutOff.Has(id) {
 				report.Waiting = append(report.Waiting, held.Key)
 			}
 		}

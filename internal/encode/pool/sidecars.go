@@ -121,15 +121,24 @@ func (e *Encoder) do(group *child.Group, s *source.Source, p encode.Part, job *w
 			return result, err
 		}
 	}
+	if errors.Is(err, errNotice) {
+		return nil, fmt.Errorf("%w: the %s file beside it: %s", encode.ErrSourceUnavailable, track.Sidecar, err.Error())
+	}
 	return nil, cmp.Or(unlisted, err)
 }
+
+var errNotice = encode.Fault("the server sent a text with no cues in place of the file")
 
 // cut makes a segment from a sidecar, and fails with encode.ErrSource unless that has the track's cues.
 // A place with no name is the source itself.
 func (e *Encoder) cut(group *child.Group, s *source.Source, p encode.Part, job wire.Job, place source.SidecarLocation) (result *wire.Result, err error) {
 	ask := func(group *child.Group, text source.Text) (*wire.Result, error) {
 		job.Sidecars = []recipe.Sidecar{{Name: place.Name, Text: text.Data}}
-		return e.pool.do(group, p.Plan.Build, s, &job)
+		result, err := e.pool.do(group, p.Plan.Build, s, &job)
+		if text.MayBeNotice && errors.Is(err, encode.ErrSource) {
+			err = errNotice
+		}
+		return result, err
 	}
 	read := func(most int64) (source.Text, error) {
 		if place.Name == "" {

@@ -3,6 +3,7 @@ package source
 import (
 	"errors"
 	"fmt"
+	"path"
 	"time"
 
 	"github.com/wick-cluster/wick/internal/encode"
@@ -45,4 +46,17 @@ func patienceWith(err error) time.Duration {
 	var f fault
 	errors.As(err, &f)
 	return f.patience
+}
+
+// named is an error that says which file it is about.
+type named struct{ error }
+
+func (n named) Unwrap() error { return n.error }
+
+// Name has an error say which file it is about, unless it does already.
+func Name(location string, err error) error {
+	if errors.As(err, new(named)) {
+		return err
+	}
+	return named{fmt.Errorf("source %s: %w", path.Base(Redact(location)), err)}
 }

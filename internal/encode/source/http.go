@@ -107,6 +107,7 @@ func (r remote) request(ctx context.Context, offset, count int64, silence time.D
 		return piece{}, lasting("the URL is malformed")
 	}
 	request.Header.Set("Range", fmt.Sprintf("bytes=%d-%d", offset, offset+count-1))
+	sent := time.Now()
 	reply, err := r.client.Do(request)
 	if err != nil {
 		if reused && errors.Is(context.Cause(ctx), errSilent) {
@@ -119,6 +120,9 @@ func (r remote) request(ctx context.Context, offset, count int64, silence time.D
 		return piece{}, brief("%v", err)
 	}
 	defer reply.Body.Close()
+	if reply.StatusCode/100 == 2 {
+		noteReply(ctx, time.Since(sent))
+	}
 	p, err := pieceIn(reply, watched{reply.Body, watchdog, silence}, offset, count)
 	p.page = err == nil && isPage(reply, p, offset)
 	return p, err

@@ -40,14 +40,3 @@ func TestAReadWithoutSumsFetchesOnlyItsOwnBlocks(t *testing.T) {
 	const smallestExtent = 4
 	known.Excess(t, blocks.Load(), 1, 1+smallestExtent)
 }
-
-func TestANoticeInPlaceOfASmallFileBreaksNoTitle(t *testing.T) {
-	t.Parallel()
-	server := newServer(t)
-	server.put([]byte("1\n00:00:01,000 --> 00:00:03,000\nHello\n"))
-	record := examine(t, server.url)
-	server.put([]byte("Back soon"))
-	_, err := readAll(open(t, newLibrary(t), record))
-	require.Error(t, err)
-	known.Bug(t, "bad source", func(t require.TestingT) { require.NotErrorIs(t, err, encode.ErrSource) })
-}

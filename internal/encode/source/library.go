@@ -75,6 +75,7 @@ type Library struct {
 	cache       *cache
 	shelf       shelf
 	passes      sync.Map     // has each *pass that is under way as a key
+	reaches     sync.Map     // has a *reach for each store
 	slowRead    atomic.Int64 // when a title's read last took over slowBlock, in Unix nanoseconds
 
 	ctx  context.Context // of reads that several may wait for
@@ -129,6 +130,9 @@ func (l *Library) Open(ctx context.Context, title media.TitleID, plan *media.Pla
 func (l *Library) fetchBlock(ctx context.Context, k *knownSource, number int64) (piece, error) {
 	slow := time.AfterFunc(slowBlock, func() { l.slowRead.Store(time.Now().UnixNano()) })
 	defer slow.Stop()
+	if IsURL(k.record.Location) {
+		ctx = l.reachOf(k).follow(ctx)
+	}
 	return k.fetch(ctx, number, 1)
 }
 

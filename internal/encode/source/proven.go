@@ -12,9 +12,6 @@ import (
 	"github.com/wick-cluster/wick/internal/encode"
 )
 
-// maxNotice is the most that a server is taken to send in place of a film, to say that it is out of order.
-const maxNotice = 64 << 10
-
 // proven is a store from which a title's file was imported. An import refuses at once what it can't read, but here
 // any failure may pass, unless the store itself says that the file is gone. Package renew times the others.
 type proven struct {
@@ -29,16 +26,10 @@ func (s proven) read(ctx context.Context, offset, count int64, silence time.Dura
 		return piece{}, s.doubt(err)
 	case p.page:
 		return piece{}, brief("the server sent a web page in place of the file")
-	case s.isNotice(p):
+	case s.size > 0 && s.isNotice(p):
 		return piece{}, brief("the server sent %d bytes in place of the file's %d", p.size, s.size)
 	}
 	return p, nil
-}
-
-// isNotice goes by the length alone, since a notice may be in any format. A disk sends none.
-func (s proven) isNotice(p piece) bool {
-	_, onDisk := s.store.(file)
-	return !onDisk && p.size <= maxNotice && s.size > maxNotice
 }
 
 // doubt makes a passing fault of one that would have refused an import.

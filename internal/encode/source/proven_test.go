@@ -82,3 +82,19 @@ func TestOnlyABucketsOwnWordProvesThatAnObjectIsGone(t *testing.T) {
 	requireMayPass(t, read(http.StatusConflict, "SomethingNew"))
 	require.ErrorIs(t, read(http.StatusNotFound, "NoSuchKey"), encode.ErrSource)
 }
+
+func TestANoticeInPlaceOfASmallFileBreaksNoTitle(t *testing.T) {
+	t.Parallel()
+	server := newServer(t)
+	server.put([]byte("1\n00:00:01,000 --> 00:00:03,000\nHello\n"))
+	record := examine(t, server.url)
+	server.put([]byte("Back soon"))
+	_, err := readAll(open(t, newLibrary(t), record))
+	requireMayPass(t, err)
+	_, err = newLibrary(t).Version(t.Context(), &record)
+	requireMayPass(t, err)
+
+	server.put([]byte("1\n00:00:01,000 --> 00:00:03,000\nGoodbye\n"))
+	_, err = readAll(open(t, newLibrary(t), record))
+	requireChanged(t, err)
+}

@@ -25,6 +25,9 @@ const (
 	stripe = 16
 	// An owner says at once that it has heard, so one that is stuck costs only this long.
 	heardWithin = 150 * time.Millisecond
+	// reachCheck is how often an owner looks whether its store has stopped answering it. It then lets the caller go,
+	// who may well reach the store.
+	reachCheck = 25 * time.Millisecond
 
 	maxBlockRequest = 64 << 10
 )
@@ -114,7 +117,20 @@ func (l *Library) serveBlock(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	_ = http.NewResponseController(w).Flush() // if the caller has gone, its context ends
-	if b := l.own(k, req.Number); b.await(r.Context()) == nil {
-		_, _ = w.Write(b.data) // the caller notices a short reply
+	b, reach := l.own(k, req.Number), l.reachOf(k)
+	for tick := time.Tick(reachCheck); ; {
+		select {
+		case <-b.done:
+			if b.err == nil {
+				_, _ = w.Write(b.data) // the caller notices a short reply
+			}
+			return
+		case <-tick:
+			if reach.lost(2 * l.heardWithin) {
+				return
+			}
+		case <-r.Context().Done():
+			return
+		}
 	}
 }

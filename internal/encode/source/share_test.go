@@ -1,9 +1,12 @@
 package source_test
 
 import (
+	"context"
+	"net"
 	"net/http"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -95,4 +98,20 @@ func TestOwnerPassesOnNoOtherContent(t *testing.T) {
 	}
 	server.put(content)
 	readEverywhere(t, libraries, digested)
+}
+
+func TestAnOwnerThatCannotReachTheStoreHoldsNobodyUp(t *testing.T) {
+	record := examine(t, newServer(t).url)
+	libraries := sharing(t, peertest.New(t, 2), onlyOthersUp)
+	libraries[1].Transport().DialContext = func(context.Context, string, string) (net.Conn, error) {
+		<-t.Context().Done()
+		return nil, net.ErrClosed
+	}
+	s := open(t, libraries[0], record)
+	began := time.Now()
+	for _, offset := range []int64{0, 9 * mib, 5 * mib} { // as a decoder reads a file's head and tail, and then seeks
+		_, err := s.ReadAt(make([]byte, 1), offset)
+		require.NoError(t, err)
+	}
+	require.Less(t, time.Since(began), 3*time.Second)
 }

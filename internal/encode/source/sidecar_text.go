@@ -21,6 +21,8 @@ type Text struct {
 	Size int64 // of the whole file
 	// Version changes with the file's content. It is empty if the store can't say yet.
 	Version string
+	// MayBeNotice says that it looks like a server's message, and not like subtitles.
+	MayBeNotice bool
 }
 
 // SidecarLocation is where a sidecar may lie.
@@ -47,6 +49,9 @@ func (s *Source) Sidecar(place SidecarLocation, most int64) (Text, error) {
 	}
 	p, err := fetch(s.ctx, at, 0, most)
 	t := Text{Data: p.data, Size: p.size}
+	if known, imported := at.(proven); imported {
+		t.MayBeNotice = known.isNotice(p)
+	}
 	if p.young == 0 {
 		t.Version = p.validator
 	}

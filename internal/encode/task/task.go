@@ -7,7 +7,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"path"
 	"sync"
 	"time"
 
@@ -175,7 +174,7 @@ func (t *task[T]) start(pace encode.Pace) {
 		}
 		end()
 		if errors.Is(err, encode.ErrSource) || errors.Is(err, encode.ErrSourceUnavailable) {
-			err = fmt.Errorf("source %s: %w", path.Base(source.Redact(t.plan.Source.Location)), err)
+			err = source.Name(t.plan.Source.Location, err)
 		}
 		if err != nil {
 			output = nil

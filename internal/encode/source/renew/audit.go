@@ -58,7 +58,7 @@ func (r *Renewer) audit(ctx context.Context, id media.TitleID) error {
 		err = r.reproduceAll(ctx, title)
 	}
 	if differing, found := errors.AsType[otherBytes](err); found {
-		return r.takeDigestBack(ctx, title, Fault{Title: id, Reason: err.Error(), Segment: &differing.key})
+		return r.takeDigestBack(ctx, title, Fault{Title: id, Reason: r.reasonOf(id, err), Segment: &differing.key})
 	}
 	if err != nil {
 		return err

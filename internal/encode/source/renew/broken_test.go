@@ -2,8 +2,11 @@ package renew
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
+	"net/http"
+	"net/http/httptest"
 	"sync"
 	"syscall"
 	"testing"
@@ -14,6 +17,8 @@ import (
 	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/cluster/peer/peertest"
 	"github.com/wick-cluster/wick/internal/cluster/rendezvous"
+	"github.com/wick-cluster/wick/internal/encode"
+	"github.com/wick-cluster/wick/internal/encode/source"
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/media"
 )
@@ -94,4 +99,60 @@ func TestOneMemberThatStillFailsKeepsNoTitleBroken(t *testing.T) {
 	n.pass(t.Context(), 2*lastingAfter)
 	require.Empty(t, Broken(n.cfg.Ledger))
 	require.Regexp(t, "n3 can use.*film.*permission denied", n.Notice())
+}
+
+func TestAnotherMemberFindsAFileThatTheRecordingOneStillLacks(t *testing.T) {
+	t.Parallel()
+	n := threeMembers(t)[0]
+	n.ailment.Store(&ailment{read: syscall.ENOENT})
+	n.markBroken(t.Context(), Fault{Title: "film", Reason: "gone", Segment: &firstSegment})
+	awaitMended(t, n.Renewer, "film")
+}
+
+func TestASilentStoreKeepsNoOtherFromBeingChecked(t *testing.T) {
+	t.Parallel()
+	silent := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) { <-r.Context().Done() }))
+	defer silent.Close()
+	n := threeMembers(t)[0]
+	film, err := n.title("film")
+	require.NoError(t, err)
+	for i := range 200 {
+		record := *film.Plan.Source
+		record.Location = fmt.Sprintf("%s/%d.mp4", silent.URL, i)
+		title := titleOf(fmt.Sprint("a", i), record)
+		_, err := n.cfg.Commit(t.Context(), ledger.Command{Titles: []media.Title{title}})
+		require.NoError(t, err)
+		n.markBroken(t.Context(), Fault{Title: title.ID, Reason: "silent", Lasted: true})
+	}
+	n.markBroken(t.Context(), Fault{Title: "film", Reason: "gone"})
+	awaitMended(t, n.Renewer, "film")
+}
+
+// The tracks of an older title share one name, so the name outlives a track that is removed.
+func TestATrackThatIsNoLongerListedKeepsNoTitleBroken(t *testing.T) {
+	t.Parallel()
+	nodes := threeMembers(t)
+	for _, n := range nodes {
+		n.ailment.Store(&ailment{encode: encode.Fault("its subtitles have changed")})
+	}
+	n, removed := nodes[0], media.Key{Title: "film", Rendition: media.Subtitles.Track(0)}
+	fault := Fault{Title: "film", Reason: "changed", Segment: &removed}
+	_, err := n.commit(t.Context(), ledger.Command{Settings: []ledger.Setting{n.settingOf(fault)}})
+	require.NoError(t, err)
+	awaitMended(t, n.Renewer, "film")
+	n.markBroken(t.Context(), fault)
+	require.Empty(t, Broken(n.cfg.Ledger), "a viewer of the old revision broke it again")
+}
+
+func TestTheReasonOfAFaultNamesItsFileOnce(t *testing.T) {
+	for _, a := range []ailment{{read: syscall.EACCES}, {encode: errors.New("crash")}, {encode: source.Name("/film.mp4", encode.Fault("bad"))}} {
+		nodes := threeMembers(t)
+		for _, n := range nodes {
+			n.ailment.Store(&a)
+		}
+		n := nodes[0]
+		require.Error(t, n.play(t))
+		n.pass(t.Context(), lastingAfter)
+		require.Regexp(t, `^source film\.mp4: (permission denied|crash|bad)$`, n.faultOf("film").Reason)
+	}
 }

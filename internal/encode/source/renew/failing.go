@@ -17,7 +17,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
-	"github.com/wick-cluster/wick/internal/cluster/rendezvous"
 	"github.com/wick-cluster/wick/internal/contain"
 	"github.com/wick-cluster/wick/internal/encode"
 	"github.com/wick-cluster/wick/internal/encode/child"
@@ -129,7 +128,7 @@ func (r *Renewer) keepRetrying(ctx context.Context) {
 // judge tries a failure again, and forgets it, keeps it or breaks its title.
 func (r *Renewer) judge(ctx context.Context, f *failure) {
 	began := time.Now()
-	if IsBroken(r.cfg.Ledger, f.Title) || !r.isCurrent(f.Title) {
+	if IsBroken(r.cfg.Ledger, f.Title) || !r.isCurrent(f.Title, f.Segment) {
 		r.failing.forget(f)
 		return
 	}
@@ -151,11 +150,11 @@ func (r *Renewer) judge(ctx context.Context, f *failure) {
 	case !counts(err):
 		r.failing.forget(f)
 	case shared && ripe:
-		offer(r.faults, Fault{Title: f.Title, Reason: err.Error(), Segment: f.Segment, Lasted: !proved})
+		offer(r.faults, Fault{Title: f.Title, Reason: r.reasonOf(f.Title, err), Segment: f.Segment, Lasted: !proved})
 		r.failing.forget(f)
 	default:
 		f.due = time.Now().Add(f.pauseAfter(time.Since(began)))
-		r.failing.keep(f, f.notice(err))
+		r.failing.keep(f, f.notice(r.reasonOf(f.Title, err)))
 	}
 }
 
@@ -168,11 +167,11 @@ func (f *failure) pauseAfter(took time.Duration) time.Duration {
 	return min(pause+checkShare*took, lastCheck)
 }
 
-func (f *failure) notice(err error) string {
+func (f *failure) notice(reason string) string {
 	if f.witness == member.None {
 		return ""
 	}
-	return fmt.Sprintf("it fails at sources that %s can use, such as that of %s: %s", f.witness, f.Title.Base(), clipped(err.Error()))
+	return fmt.Sprintf("it fails at sources that %s can use, such as that of %s: %s", f.witness, f.Title.Base(), clipped(reason))
 }
 
 // counts reports whether an error says anything of a source or its decoder.
@@ -220,30 +219,6 @@ func (r *Renewer) retryForPeer(ctx context.Context, _ member.ID, work retry) (st
 		return clipped(err.Error()), nil
 	}
 	return "", err
-}
-
-// retryTogether tries here and at other members at once, so that a silent store is waited for only once. It
-// fails if all do. If only another succeeds, that is the witness.
-func (r *Renewer) retryTogether(ctx context.Context, work retry, others []member.ID) (witness member.ID, err error) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	found := make(chan member.ID, 1)
-	go func() {
-		_, node := rendezvous.AskAround(ctx, others, func(ctx context.Context, node member.ID) (reason string, good bool) {
-			err := r.cfg.Nodes.Call(ctx, node, retryPath, work, &reason)
-			return reason, err == nil && reason == ""
-		})
-		found <- node
-	}()
-	err = r.retryHere(ctx, work)
-	if err == nil {
-		return member.None, nil
-	}
-	witness = <-found
-	if witness != member.None {
-		return witness, nil
-	}
-	return member.None, err
 }
 
 // retryElsewhere gives a member that succeeds. If none does, the failure is shared, unless none could say.

@@ -2,12 +2,13 @@
 //
 // It gives a digest to each source that an earlier release imported without one (digest.go, backlog.go, audit.go),
 // times their failures (watch.go, failing.go), records which titles are broken until they are found mended
-// (broken.go), and drops the hashes of sources that no title has any more (prune.go).
+// (broken.go, mended.go), and drops the hashes of sources that no title has any more (prune.go).
 package renew
 
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"slices"
 	"sync"
@@ -56,6 +57,7 @@ type Renewer struct {
 
 	failing  failing
 	retrying chan struct{} // the turns of segments that failed
+	proving  chan struct{} // the turns of broken titles' files to be read whole
 }
 
 // New returns a Renewer, which can be given to a library at once.
@@ -63,6 +65,7 @@ func New() *Renewer {
 	r := &Renewer{
 		faults: make(chan Fault, remembered), flaws: make(chan Fault, remembered),
 		turns: make(chan struct{}, askedAtOnce), retrying: make(chan struct{}, encodesAtOnce),
+		proving: make(chan struct{}, proofsAtOnce),
 		failing: failing{all: map[media.TitleID]*failure{}, notices: map[media.TitleID]string{}},
 	}
 	r.ctx, r.stop = context.WithCancel(context.Background())
@@ -74,6 +77,7 @@ func New() *Renewer {
 func (r *Renewer) Wire(cfg Config) {
 	r.cfg = cfg
 	peer.HandleCall(cfg.Nodes.Net, retryPath, r.retryForPeer)
+	peer.HandleCall(cfg.Nodes.Net, provePath, r.proveForPeer)
 	peer.HandleCall(cfg.Nodes.Net, digestPath, func(ctx context.Context, _ member.ID, id media.TitleID) (verdict, error) {
 		return r.digestForViewer(ctx, id)
 	})
@@ -135,8 +139,14 @@ func (r *Renewer) record(ctx context.Context, id media.TitleID, old *media.Sourc
 	return nil
 }
 
+var errUnrecorded = errors.New("it could not be recorded")
+
 func (r *Renewer) commit(ctx context.Context, c ledger.Command) (*ledger.Result, error) {
 	ctx, cancel := context.WithTimeout(ctx, commitLimit)
 	defer cancel()
-	return r.cfg.Commit(ctx, c)
+	result, err := r.cfg.Commit(ctx, c)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", errUnrecorded, err)
+	}
+	return result, nil
 }

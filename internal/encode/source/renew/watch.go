@@ -53,12 +53,15 @@ func (w watched) Join(plan *media.Plan, key media.Key, parts [][]byte) ([]byte, 
 
 // failed breaks a title at once for a fault in its source's bytes, and has any other failure timed.
 func (r *Renewer) failed(id media.TitleID, segment *media.Key, err error) {
-	if errors.Is(err, encode.ErrSource) && !source.Gone(err) {
-		offer(r.faults, Fault{Title: id, Reason: err.Error(), Segment: segment})
+	if liesInBytes(err) {
+		offer(r.faults, Fault{Title: id, Reason: r.reasonOf(id, err), Segment: segment})
 		return
 	}
 	r.failing.add(retry{Title: id, Segment: segment})
 }
+
+// liesInBytes reports whether a file was read, and found to be changed or undecodable.
+func liesInBytes(err error) bool { return errors.Is(err, encode.ErrSource) && !source.Gone(err) }
 
 // Unread says that this node may be unable to read a track's source.
 func (r *Renewer) Unread(id media.TitleID) { r.failing.add(retry{Title: id}) }
