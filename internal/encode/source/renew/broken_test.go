@@ -58,8 +58,9 @@ func TestEveryBrokenTitleIsListed(t *testing.T) {
 	require.Len(t, Broken(r.cfg.Ledger), len(titles))
 }
 
-// awaitMended runs a node's watch until a title is no longer broken.
-func awaitMended(t *testing.T, r *Renewer, id media.TitleID) {
+// awaitMended runs a node's watch until the film is no longer broken.
+func awaitMended(t *testing.T, r *Renewer) {
+	const id = "film"
 	require.True(t, IsBroken(r.cfg.Ledger, id))
 	var watch sync.WaitGroup
 	defer watch.Wait()
@@ -81,7 +82,7 @@ func TestTitlesThatStayBrokenKeepNoOtherFromBeingChecked(t *testing.T) {
 		n.markBroken(t.Context(), Fault{Title: title.ID, Reason: "forbidden", Lasted: true})
 	}
 	n.markBroken(t.Context(), Fault{Title: "film", Reason: "forbidden", Lasted: true})
-	awaitMended(t, n.Renewer, "film")
+	awaitMended(t, n.Renewer)
 	require.Len(t, Broken(n.cfg.Ledger), checksAtOnce)
 }
 
@@ -95,7 +96,7 @@ func TestOneMemberThatStillFailsKeepsNoTitleBroken(t *testing.T) {
 	require.Error(t, n.play(t))
 	n.pass(t.Context(), lastingAfter)
 	nodes[2].ailment.Store(nil)
-	awaitMended(t, n.Renewer, "film")
+	awaitMended(t, n.Renewer)
 	n.pass(t.Context(), 2*lastingAfter)
 	require.Empty(t, Broken(n.cfg.Ledger))
 	require.Regexp(t, "n3 can use.*film.*permission denied", n.Notice())
@@ -106,7 +107,7 @@ func TestAnotherMemberFindsAFileThatTheRecordingOneStillLacks(t *testing.T) {
 	n := threeMembers(t)[0]
 	n.ailment.Store(&ailment{read: syscall.ENOENT})
 	n.markBroken(t.Context(), Fault{Title: "film", Reason: "gone", Segment: &firstSegment})
-	awaitMended(t, n.Renewer, "film")
+	awaitMended(t, n.Renewer)
 }
 
 func TestASilentStoreKeepsNoOtherFromBeingChecked(t *testing.T) {
@@ -125,7 +126,7 @@ func TestASilentStoreKeepsNoOtherFromBeingChecked(t *testing.T) {
 		n.markBroken(t.Context(), Fault{Title: title.ID, Reason: "silent", Lasted: true})
 	}
 	n.markBroken(t.Context(), Fault{Title: "film", Reason: "gone"})
-	awaitMended(t, n.Renewer, "film")
+	awaitMended(t, n.Renewer)
 }
 
 // The tracks of an older title share one name, so the name outlives a track that is removed.
@@ -139,7 +140,7 @@ func TestATrackThatIsNoLongerListedKeepsNoTitleBroken(t *testing.T) {
 	fault := Fault{Title: "film", Reason: "changed", Segment: &removed}
 	_, err := n.commit(t.Context(), ledger.Command{Settings: []ledger.Setting{n.settingOf(fault)}})
 	require.NoError(t, err)
-	awaitMended(t, n.Renewer, "film")
+	awaitMended(t, n.Renewer)
 	n.markBroken(t.Context(), fault)
 	require.Empty(t, Broken(n.cfg.Ledger), "a viewer of the old revision broke it again")
 }
