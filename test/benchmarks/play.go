@@ -40,11 +40,12 @@ func playOn(ctx context.Context, o setup, during event, lend func(use func(*clus
 	)
 	err := lend(func(c *cluster) (err error) {
 		var eventErr error // a failed event does not cost the record
+		beforeRun := time.Now()
 		rec, usage, eventErr = c.watch(ctx, o, during)
 		if rec == nil || ctx.Err() != nil {
 			return eventErr
 		}
-		c.Faults.State(rec)
+		c.Faults.State(rec, beforeRun)
 		for i := range rec.Stated { // they were noted by this machine's clock
 			if s := &rec.Stated[i]; s.To == record.Forever {
 				s.From -= rec.Shards[0].Ahead

@@ -41,10 +41,14 @@ func (l *FaultLog) Begin(kind record.StatedKind, subject string) (end func()) {
 }
 
 // State writes into a record the faults that had not ended when its run began.
-func (l *FaultLog) State(rec *record.Record) {
+//
+// A record gives its beginning by the wall clock, and counts from there by the monotonic one. The two part if the wall
+// clock is set, as it is after a pause of a virtual machine. So near must be a time.Now() from about that beginning.
+func (l *FaultLog) State(rec *record.Record, near time.Time) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	at := func(t time.Time) record.Time { return record.Time(t.UnixMicro() - rec.Run.Began) }
+	lead := record.Time(near.UnixMicro() - rec.Run.Began)
+	at := func(t time.Time) record.Time { return lead + record.TimeOf(t.Sub(near)) }
 	for _, f := range l.faults {
 		s := record.Stated{Kind: f.kind, Subject: f.subject, Interval: record.Interval{From: at(f.from), To: record.Forever}}
 		if !f.to.IsZero() {

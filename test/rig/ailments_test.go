@@ -33,7 +33,7 @@ func charged(t *testing.T, after time.Duration, strike func(*Cluster, *Node)) (l
 			Starts: []record.Start{{Outcome: record.Played, Took: took, Tries: []record.Try{{To: took}}}},
 		}
 		time.Sleep(took.Duration())
-		c.up.Faults.State(rec)
+		c.up.Faults.State(rec, time.Now())
 		late = len(check.Late(rec)) == 1
 	})
 	return late

@@ -22,6 +22,7 @@ type Audience struct {
 	cluster *Cluster
 	bench   *harness.Process
 	record  string
+	begun   time.Time // just after the viewers began
 }
 
 // leadIn is how long viewers play before a test's first fault, and again after its last.
@@ -58,6 +59,7 @@ func (c *Cluster) Watch(flags ...string) *Audience {
 		text, _ := os.ReadFile(log)
 		return strings.Contains(string(text), "seed ")
 	})
+	a.begun = time.Now()
 	time.Sleep(leadIn)
 	return a
 }
@@ -99,8 +101,8 @@ func (a *Audience) Judge(flags ...string) *record.Record {
 	time.Sleep(leadIn)
 	rec := a.Stop()
 
-	began := time.UnixMicro(rec.Run.Began)
-	c.up.Faults.State(rec)
+	began := a.begun.Add(time.UnixMicro(rec.Run.Began).Sub(a.begun)) // with the monotonic clock
+	c.up.Faults.State(rec, began)
 	require.NoError(c.t, rec.Save(a.record))
 	c.t.Logf("stated: %v", rec.Stated)
 	c.t.Logf("the viewers began at %s", began.Format(time.StampMilli))

@@ -13,7 +13,6 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
-	"time"
 )
 
 // takeCensus records the segments that are really in these node folders. A folder's name is its
@@ -30,7 +29,7 @@ func takeCensus(out *journal, name string, folders []string) error {
 		if _, err := os.Stat(folder); err != nil {
 			return err
 		}
-		e := &Event{Kind: Census, Node: filepath.Base(folder), Path: name, Sent: Time(time.Now().UnixNano())}
+		e := &Event{Kind: Census, Node: filepath.Base(folder), Path: name, Sent: now()}
 		err := filepath.WalkDir(folder, func(path string, entry fs.DirEntry, err error) error {
 			if err == nil && entry.Type().IsRegular() {
 				err = readInto(&file, path)
@@ -46,7 +45,7 @@ func takeCensus(out *journal, name string, folders []string) error {
 		if err != nil {
 			return err
 		}
-		e.Took = Time(time.Now().UnixNano()) - e.Sent
+		e.Took = now() - e.Sent
 		out.add(e)
 	}
 	return nil
@@ -57,7 +56,7 @@ const bucket = "the bucket"
 
 // searchBucket reads every object of an S3 bucket that anyone may list and read.
 func searchBucket(out *journal, name, address string) error {
-	e := &Event{Kind: Census, Node: bucket, Path: name, Sent: Time(time.Now().UnixNano())}
+	e := &Event{Kind: Census, Node: bucket, Path: name, Sent: now()}
 	for query, more := (url.Values{"list-type": {"2"}}), true; more; {
 		var page struct {
 			Keys                  []string `xml:"Contents>Key"`
@@ -79,7 +78,7 @@ func searchBucket(out *journal, name, address string) error {
 		query.Set("continuation-token", page.NextContinuationToken)
 		more = page.IsTruncated
 	}
-	e.Took = Time(time.Now().UnixNano()) - e.Sent
+	e.Took = now() - e.Sent
 	out.add(e)
 	return nil
 }

@@ -94,7 +94,7 @@ func TestTakedownsOutliveARestartAndARecovery(t *testing.T) {
 
 	rig.Kill(c.Nodes...)
 	rollBack()
-	recovery := &Event{Kind: Recovery, Sent: r.now()}
+	recovery := &Event{Kind: Recovery, Sent: now()}
 	for _, n := range c.Except(survivor) {
 		n.Wipe()
 	}
@@ -105,7 +105,7 @@ func TestTakedownsOutliveARestartAndARecovery(t *testing.T) {
 	rig.Run(t, rig.Binary(t), "recover", "--accept-loss", "--cluster", file)
 	time.Sleep(10 * tick)
 	c.Restore(backup)
-	recovery.Took = r.now() - recovery.Sent
+	recovery.Took = now() - recovery.Sent
 	out.add(recovery)
 	time.Sleep(reachLimit + 10*tick)
 	stop()

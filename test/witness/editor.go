@@ -62,7 +62,7 @@ func (r *recorder) edit(ctx context.Context, opening spot, toTheEnd bool) {
 			return false
 		}
 		visit()
-		time.Sleep(max(0, edit.At-r.now()) + reachLimit)
+		time.Sleep(max(0, edit.At-now()) + reachLimit)
 		visit()
 		time.Sleep(5 * tick)
 		return true
@@ -80,8 +80,8 @@ func (r *recorder) edit(ctx context.Context, opening spot, toTheEnd bool) {
 		spots = append(spots, spot{second, opening.rendition, 0})
 		r.offer(second)
 	}
-	end := (r.now() + time.Second).Truncate(time.Millisecond)
-	step(Edit{Deed: Stop, Subject: id, At: end}, http.MethodPatch, id, fmt.Sprintf(`{"available_until": %q}`, time.Unix(0, int64(end)).Format(time.RFC3339Nano)))
+	end := (now() + time.Second).Truncate(time.Millisecond)
+	step(Edit{Deed: Stop, Subject: id, At: end}, http.MethodPatch, id, fmt.Sprintf(`{"available_until": %q}`, dateOf(end).Format(time.RFC3339Nano)))
 	step(Edit{Deed: Resume, Subject: id}, http.MethodPatch, id, `{"available_until": null}`)
 
 	step(Edit{Deed: Delete, Subject: exact(id)}, http.MethodDelete, exact(id), "")

@@ -44,6 +44,21 @@ const (
 // Time is nanoseconds since 1970 on the recorder's clock.
 type Time = time.Duration
 
+var origin = time.Now()
+
+// now does not jump when the wall clock does.
+func now() Time { return Time(origin.UnixNano()) + time.Since(origin) }
+
+// dateOf is what the wall clock, by which nodes judge a title's dates, will show at a moment soon to come.
+func dateOf(t Time) time.Time {
+	date := time.Unix(0, int64(t))
+	jump := Time(time.Now().UnixNano()) - now()
+	if jump.Abs() < tick { // only the time between the two readings
+		return date
+	}
+	return date.Add(jump + time.Millisecond) // since nodes round a date down
+}
+
 // Event is one request and what came back. The recorder judges nothing.
 type Event struct {
 	Kind  Kind

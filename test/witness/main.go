@@ -68,14 +68,14 @@ func run(ctx context.Context, args []string) error {
 		})
 	case args[0] == "full":
 		return writing(*out, func(j *journal) error {
-			j.add(&Event{Kind: Full, Sent: Time(time.Now().UnixNano()), Took: *duration})
+			j.add(&Event{Kind: Full, Sent: now(), Took: *duration})
 			return nil
 		})
 	case args[0] == "recovering":
 		return writing(*out, func(j *journal) error {
-			began := time.Now()
+			began := now()
 			<-ctx.Done()
-			j.add(&Event{Kind: Recovery, Sent: Time(began.UnixNano()), Took: time.Since(began)})
+			j.add(&Event{Kind: Recovery, Sent: began, Took: now() - began})
 			return nil
 		})
 	case args[0] == "lookout" && *port != 0:

@@ -37,7 +37,6 @@ type recorder struct {
 	token  string
 	nodes  []node
 	client *http.Client
-	origin time.Time
 
 	mu      sync.Mutex
 	sources []title // real media that no title has yet
@@ -51,16 +50,13 @@ type recorder struct {
 
 func newRecorder(out *journal, token string, seed uint64) *recorder {
 	return &recorder{
-		out: out, token: token, origin: time.Now(), random: rand.New(rand.NewPCG(seed, 0)), known: map[spot]bool{}, lists: map[spot]string{},
+		out: out, token: token, random: rand.New(rand.NewPCG(seed, 0)), known: map[spot]bool{}, lists: map[spot]string{},
 		client: &http.Client{
 			Transport:     &http.Transport{MaxIdleConnsPerHost: 16, IdleConnTimeout: 5 * time.Second, DisableCompression: true},
 			CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 		},
 	}
 }
-
-// now does not jump when the wall clock does.
-func (r *recorder) now() Time { return Time(r.origin.UnixNano()) + time.Since(r.origin) }
 
 func (r *recorder) draw(n int) int {
 	r.mu.Lock()
@@ -81,12 +77,12 @@ type request struct {
 
 func (r *recorder) send(to node, q request) (*Event, []byte) {
 	e := &q.Event
-	e.Node, e.Sent = to.ID, r.now()
+	e.Node, e.Sent = to.ID, now()
 	body, err := r.exchange(to, &q)
 	if e.Kind == Master {
 		body = withoutTicket(body)
 	}
-	e.Took = r.now() - e.Sent
+	e.Took = now() - e.Sent
 	if wrapped, ok := errors.AsType[*url.Error](err); ok {
 		err = wrapped.Err
 	}
@@ -167,7 +163,7 @@ func (r *recorder) meet(server string) error {
 	}
 	r.nodes = cluster.Nodes
 	for _, n := range r.nodes {
-		r.out.add(&Event{Kind: Member, Node: n.ID, Host: n.Host, Sent: r.now()})
+		r.out.add(&Event{Kind: Member, Node: n.ID, Host: n.Host, Sent: now()})
 	}
 	return nil
 }

@@ -43,7 +43,7 @@ func (r *recorder) play(ctx context.Context, rate float64) {
 	every(ctx, time.Duration(float64(time.Second)/rate), func() {
 		arrivals++
 		if arrivals%20 == 1 {
-			id := fmt.Sprintf("w%x-%d", r.origin.UnixMilli(), arrivals)
+			id := fmt.Sprintf("w%x-%d", origin.UnixMilli(), arrivals)
 			nth := arrivals / 20
 			if nth%3 == 1 {
 				all.Go(func() { r.takeDown(ctx, id+"-down", []Deed{Stop, Delete}[nth%2]) })
@@ -165,7 +165,7 @@ type player struct {
 
 // start follows the playlists from the top to one segment, and to its sound. It returns nil if any step fails.
 func (r *recorder) start(n node, s spot, audit bool) *player {
-	p := &player{recorder: r, spot: s, node: n, audit: audit, began: r.now()}
+	p := &player{recorder: r, spot: s, node: n, audit: audit, began: now()}
 	defer p.lookUpSoon()()
 	if !p.load(Master, "/titles/"+base(s.id)+"/master.m3u8", 0) {
 		return nil
@@ -227,7 +227,7 @@ func (p *player) open() bool {
 // lookUpSoon has the player's segment looked up, unless its start is over first.
 func (p *player) lookUpSoon() (over func()) {
 	done, s := make(chan struct{}), p.spot
-	timer := time.AfterFunc(p.began+lookUpAfter-p.now(), func() {
+	timer := time.AfterFunc(p.began+lookUpAfter-now(), func() {
 		defer close(done)
 		p.lookUp(p.node, s, false)
 	})

@@ -76,7 +76,7 @@ func (c *clocks) offset(i int) record.Interval {
 func (c *clocks) untilTick(i int) time.Duration {
 	const rest = time.Second / 2
 	bounds := c.offset(i)
-	then := time.Now().Add(rest + ((bounds.From + bounds.To) / 2).Duration())
+	then := c.startAt.Add(rest + (c.now() + (bounds.From+bounds.To)/2).Duration()) // as the readings count, even if the clock was set
 	return rest + then.Truncate(time.Second).Add(time.Second).Sub(then)
 }
 

@@ -17,12 +17,13 @@ func TestAShardBeginsByTheNodesClocks(t *testing.T) {
 	const behind = 2345 * time.Millisecond
 	nodes := [...]time.Duration{-time.Hour, -behind, -behind}
 	cluster, c := benchtest.New(t), shortRun()
+	zero := time.Now() // the nodes' clocks run on from here, even if this machine's is set
 	cluster.Break(func(node int, w http.ResponseWriter, _ *http.Request) bool {
-		w.Header().Set("Date", time.Now().Add(nodes[node]).UTC().Format(http.TimeFormat))
+		w.Header().Set("Date", zero.Add(time.Since(zero)+nodes[node]).UTC().Format(http.TimeFormat))
 		return false
 	})
 	var began time.Time
-	c.Shards, c.StartAt, c.OnBegin = 2, time.Now().Add(7*time.Second), func(at time.Time) { began = at }
+	c.Shards, c.StartAt, c.OnBegin = 2, zero.Add(7*time.Second), func(at time.Time) { began = at }
 	rec, err := Run(t.Context(), cluster.Client(), c)
 	require.NoError(t, err)
 
