@@ -95,6 +95,8 @@ type Task interface {
 type Pace struct {
 	Width    int            // slots, up to media.MaxWidth; 0 suspends
 	Priority media.Priority // background work runs at the lowest OS priority
+	// Requested puts background work that a request waits for ahead of the rest. It still yields to playback.
+	Requested bool
 }
 
 // Progress is the state of a task.

@@ -25,6 +25,9 @@ const (
 	// backgroundPatience stretches the time limit for work that others may starve.
 	backgroundPatience = 10
 	lowestPriority     = 19
+	// requestedStep is how far requested background work ranks below the node. Linux then gives one of its threads
+	// a ninth of the CPU of a thread of playback, and usually seven times that of other background work.
+	requestedStep = 10
 )
 
 var (
@@ -125,7 +128,10 @@ func unbraked(pace encode.Pace) bool { return pace.Width > 1 && pace.Priority ==
 
 func (g *Group) prioritize(p *os.Process, background bool) bool {
 	priority := ownPriority()
-	if background {
+	switch {
+	case background && g.pace.Requested:
+		priority = min(priority+requestedStep, lowestPriority)
+	case background:
 		priority = lowestPriority
 	}
 	err := g.renice(p.Pid, priority)

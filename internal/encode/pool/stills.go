@@ -16,7 +16,7 @@ import (
 	"github.com/wick-cluster/wick/internal/sleep"
 )
 
-// Stills have a pool of their own. A process that has been given the lowest priority can't get its own back, so in
+// Stills have a pool of their own. A process that has been given a lower priority can't get its own back, so in
 // the segments' pool they would use up the spares that viewers' starts rely on.
 
 // stillsLimit is the time that one job of stills may take.
@@ -50,7 +50,7 @@ func (e *Encoder) makeStills(ctx context.Context, s encode.Stills, wanted wire.S
 	job.Stills = &wanted
 
 	var result *wire.Result
-	pace := encode.Pace{Width: 2, Priority: media.Prewarm}
+	pace := encode.Pace{Width: 2, Priority: media.Prewarm, Requested: true}
 	err := e.runner.Within(ctx, pace, stillsLimit, func(group *child.Group) error {
 		source, err := e.runner.Sources.Open(group.Context(), s.Track.ID, part.Plan)
 		if err != nil {
