@@ -19,7 +19,7 @@ The last four concern the files in a release's archive, how often a changed sour
 **Cause.** A redesign deleted a mechanism's tests with it, though some of them stated what a user gets. And a shared helper became patient: once `rig.Get` asked again after "still being encoded", the upgrade tests passed a refused start, with no change of their own.
 
 **Fix.**
-- The upgrade tests again allow no refusal of a small title, but for one of the clip at 1080p. That is looser than they once were. Recipe 1 took 2.4 s for that segment on busy cores, and the third promise calls for a refusal at 2.5 s.
+- The upgrade tests again allow no refusal of a small title.
 - `TestArchive` asks for each recall once. Its cases that recall passed 30 runs of 30, with six processes and a compiler on four cores, so the second try hid nothing that shows today.
 - `TestAListingAirsNoRestrictedFilm` says which listings are refused without `--skip-bad`.
 - The random merges delete old revisions as often as before they gained other steps.

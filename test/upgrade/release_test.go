@@ -29,17 +29,8 @@ var reference = regexp.MustCompile(`(?m)^([^#\n].*)$|URI="(.*?)"`)
 
 func isOfFilm(at string) bool { return strings.HasPrefix(at, "/titles/film") }
 
-// mostRefusals is how often a file of a small title may be refused. The first release enlarges its clip to 1080p,
-// which on a busy machine takes as long as a start may wait.
-func mostRefusals(at string) int {
-	if strings.HasPrefix(at, "/titles/clip/1080p/") {
-		return 1
-	}
-	return 0
-}
-
 // own fetches a path's own content. While slots seem short, a title's playlist leads to a shorter one instead.
-// A segment of the film, which has large pictures, may take over 2.5 s and so be refused until it is made.
+// Only a segment of the film, which has large pictures, may take over 2.5 s and so be refused until it is made.
 func own(t *testing.T, n *rig.Node, at string) (reply rig.Reply) {
 	rig.Await(t, at+" is served", func() bool {
 		reply = n.Get(at)
@@ -47,7 +38,7 @@ func own(t *testing.T, n *rig.Node, at string) (reply rig.Reply) {
 			time.Sleep(time.Second)
 		}
 		if !isOfFilm(at) {
-			require.LessOrEqual(t, reply.Asks-1, mostRefusals(at), "refusals of %s, which took %v", at, reply.Took)
+			require.LessOrEqual(t, reply.Asks, 1, "%s was refused at first, and took %v", at, reply.Took)
 		}
 		return !reply.Led
 	})
