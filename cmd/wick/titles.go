@@ -107,7 +107,18 @@ An ID such as film~1 deletes only that revision, which must have been replaced.`
 		if !wait {
 			return nil
 		}
-		return awaitDeletion(cmd, client, awaited)
+		left, err := awaitErasure(cmd, client)
+		if err != nil {
+			return err
+		}
+		failures := remainsOf(left, awaited)
+		if old && len(failures) == 0 {
+			failures = lostRevisionsOf(cmd.Context(), client, awaited)
+		}
+		if len(failures) == 0 {
+			fmt.Fprintln(cmd.OutOrStdout(), "The last copy is gone.")
+		}
+		return errors.Join(failures...)
 	})
 }
 
@@ -137,29 +148,29 @@ func oldRevisions(ctx context.Context, client *api.Client, ids []string, notes i
 	return old, last, nil
 }
 
-// awaitDeletion waits until all is erased that can be. It fails only for what is left of the given titles.
-func awaitDeletion(cmd *cobra.Command, client *api.Client, ids []string) error {
+// awaitErasure waits until all is erased that can be, and gives what is left.
+func awaitErasure(cmd *cobra.Command, client *api.Client) (api.Deleting, error) {
 	for said := ""; ; {
 		left, err := client.Deletions(cmd.Context())
 		if err != nil {
-			return err
+			return left, err
 		}
 		erased := left.Revisions == 0 && !left.Archive
 		stuck := len(left.Remains) > 0 && !left.Working
 		if erased || stuck {
-			return reportRemains(cmd, left, ids)
+			return left, nil
 		}
 		if state := describeDeleting(&left, false); state != said {
 			said = state
 			fmt.Fprintln(cmd.ErrOrStderr(), "Deleting", state)
 		}
 		if !sleep.For(cmd.Context(), 4*pollEvery) {
-			return context.Cause(cmd.Context())
+			return left, context.Cause(cmd.Context())
 		}
 	}
 }
 
-func reportRemains(cmd *cobra.Command, left api.Deleting, ids []string) error {
+func remainsOf(left api.Deleting, ids []string) (failures []error) {
 	asked := func(revisions []string) bool {
 		return revisions == nil || slices.ContainsFunc(revisions, func(revision string) bool {
 			return slices.Contains(ids, revision) || slices.Contains(ids, string(media.TitleID(revision).Base()))
@@ -176,7 +187,6 @@ func reportRemains(cmd *cobra.Command, left api.Deleting, ids []string) error {
 			lost, nodes = append(lost, f.Node+": "+printable(f.Reason)), append(nodes, f.Node)
 		}
 	}
-	var failures []error
 	if len(archive) > 0 {
 		failures = append(failures, fmt.Errorf("no node has a copy, but the archive is not clear, and wick goes on trying:\n%s", strings.Join(archive, "\n")))
 	}
@@ -184,10 +194,21 @@ func reportRemains(cmd *cobra.Command, left api.Deleting, ids []string) error {
 		failures = append(failures, fmt.Errorf("copies may be left in folders that wick can't reach:\n%s\nIf those are erased or destroyed, repeat this with --folders-gone %s",
 			strings.Join(distinct(lost), "\n"), strings.Join(distinct(nodes), ",")))
 	}
-	if len(failures) == 0 {
-		fmt.Fprintln(cmd.OutOrStdout(), "The last copy is gone.")
+	return failures
+}
+
+func lostRevisionsOf(ctx context.Context, client *api.Client, ids []string) (failures []error) {
+	for _, id := range distinct(ids) {
+		places, err := client.LostRevisionsAt(ctx, id)
+		if err != nil {
+			return append(failures, err)
+		}
+		if len(places) > 0 {
+			failures = append(failures, fmt.Errorf("a recovery lost a revision of %s, which may be an old one, and its segments are left at %s: "+
+				"restore a backup that has it and repeat this, or delete the whole title", id, printable(strings.Join(places, ", "))))
+		}
 	}
-	return errors.Join(failures...)
+	return failures
 }
 
 func describeDeleting(d *api.Deleting, all bool) string {

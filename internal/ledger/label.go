@@ -20,6 +20,12 @@ type Object struct {
 	Label Label // releases up to 0.3 wrote none
 }
 
+// Fits reports whether an object is shown to be of the media that its name has now. A hashed name shows that by
+// itself. One from release 0.4 or older is a revision's id, which a lost ledger may have given to other media.
+func (o Object) Fits(title *media.Title) bool {
+	return o.Key.Title.Hashed() || o.Label.Matches(LabelOf(title.Plan))
+}
+
 // PlanDigest tells apart the plans of revisions from release 0.4 or older, whose tracks are not named by their
 // bytes. It leaves out where the source lies, and what is learnt of it after the import.
 func PlanDigest(p media.Plan) string {

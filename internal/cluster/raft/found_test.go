@@ -10,7 +10,6 @@ import (
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/cluster/raft/wal"
-	"github.com/wick-cluster/wick/internal/known"
 )
 
 // found writes the log of a founder as release 0.1 did: for every member, and with no name for the history.
@@ -120,9 +119,6 @@ func TestASecondFoundingEndsWhenALaterMemberCalls(t *testing.T) {
 		runsApart := slices.ContainsFunc(founders, func(id member.ID) bool {
 			return s.node(id).History() != first && !s.node(id).Superseded()
 		})
-		if runsApart {
-			require.NotEmpty(t, s.node(1).Apart(), "the sides have met")
-		}
-		known.Bug(t, "it runs on", func(t require.TestingT) { require.False(t, runsApart, "it runs on") })
+		require.False(t, runsApart, "it runs on")
 	})
 }

@@ -150,10 +150,23 @@ func (n *Node) accepts(from member.ID, m *message) bool {
 		n.log.Error("the cluster was recovered without this node; it keeps its data, and serves no more", "told_by", from)
 		n.markDiverged()
 	}
+	if !ok && n.repeatsFounding(from, m) {
+		n.log.Error("this node was founded anew while its cluster still runs; it keeps its data, and serves no more", "told_by", from)
+		n.markDiverged()
+	}
 	if leader, _ := n.Leader(); !ok && m.Kind == kindAppend && leader == member.None {
 		n.split.superseded.Store(true)
 	}
 	return ok
+}
+
+// repeatsFounding reports whether a message of another history shows that the node's own was founded by mistake,
+// from an old cluster file. An append says that the other has a leader, and has this node as a member. If its sender
+// has an id that the node's history never gave out, the operator did not know of it, and so has not given it up.
+func (n *Node) repeatsFounding(from member.ID, m *message) bool {
+	own, members := n.History(), n.newest()
+	bothFounded := own != member.Unnamed && !own.Recovered() && !m.Lineage.ID.Recovered()
+	return bothFounded && m.Kind == kindAppend && members.known() && from > members.highest() && !n.diverged.Load()
 }
 
 // maySwitchHistory reports whether a node that rejoins should take up the history of a message. One that

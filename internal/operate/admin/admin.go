@@ -83,6 +83,8 @@ type Config struct {
 	// UnlistedFolder gives the archive of this node, as long as the ledger knows nothing of it.
 	UnlistedFolder func() *ledger.Archive
 	TryArchive     func(context.Context) error
+	// FindLost names the nodes and folders that have tracks of a title which the ledger does not know.
+	FindLost func(context.Context, media.TitleID) ([]string, error)
 	// Variant describes a rendition.
 	Variant func(*media.Plan, media.Rendition) (media.Variant, error)
 	// ProbeTracks plans the tracks of a file of subtitles or audio, for a film.

@@ -2,6 +2,7 @@ package admin
 
 import (
 	"cmp"
+	"context"
 	"net/http"
 	"slices"
 
@@ -32,8 +33,26 @@ func (h *deletionHandler) deletions(r *http.Request) (api.Deleting, error) {
 		return api.Deleting{}, err
 	}
 	left = cmp.Or(left, &api.Deleting{Nodes: []string{}})
+	left.LostRevisionsAt, err = h.findLost(r)
+	if err != nil {
+		return api.Deleting{}, err
+	}
 	left.Lost, err = h.describeLostFolders()
 	return *left, err
+}
+
+func (h *deletionHandler) findLost(r *http.Request) ([]string, error) {
+	title := media.TitleID(r.URL.Query().Get("title")).Base()
+	if title == "" || h.FindLost == nil {
+		return nil, nil
+	}
+	ctx, cancel := context.WithTimeout(r.Context(), commitTimeout)
+	defer cancel()
+	places, err := h.FindLost(ctx, title)
+	if err != nil {
+		return nil, refusal(http.StatusServiceUnavailable, "can't tell whether %s has a revision that a recovery lost: %v", title, err)
+	}
+	return places, nil
 }
 
 func (h *deletionHandler) unlistedFolder() *ledger.Archive {

@@ -14,6 +14,8 @@ type Deleting struct {
 	Remains []Leftover `json:"remains,omitempty"`
 	// Lost is given only at /catalog/deletions. The other fields say nothing of these folders, since no wait would end.
 	Lost []LostFolder `json:"lost_folders,omitempty"`
+	// LostRevisionsAt names the nodes and the archive's folders that have a revision of the `title` which a recovery lost.
+	LostRevisionsAt []string `json:"lost_revisions_at,omitempty"`
 }
 
 // LostFolder is a node's folder that is out of the cluster's reach, and has copies of deleted titles if it still exists.
@@ -36,6 +38,12 @@ type Leftover struct {
 // Deletions asks what is left of deleted titles.
 func (c *Client) Deletions(ctx context.Context) (Deleting, error) {
 	return GetDeletions.call(ctx, c, None{})
+}
+
+// LostRevisionsAt asks where a title has revisions that a recovery lost.
+func (c *Client) LostRevisionsAt(ctx context.Context, title string) ([]string, error) {
+	left, err := GetDeletions.with("title", title).call(ctx, c, None{})
+	return left.LostRevisionsAt, err
 }
 
 // ForgetLostFolders gives the operator's word that a node's lost folders no longer exist.

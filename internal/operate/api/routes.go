@@ -60,7 +60,9 @@ var (
 	DeleteTitles = route[IDs, IDs]("deleteTitles", "POST /catalog/delete", takesTitlesDown)
 	// GetDeletions says what is left of deleted titles. The last copy and record are gone when `revisions` is 0.
 	// That leaves out any `lost_folders`, which no wait would clear.
-	GetDeletions = route[None, Deleting]("getDeletions", "GET /catalog/deletions", Options{Role: RoleTitles})
+	GetDeletions = route[None, Deleting]("getDeletions", "GET /catalog/deletions", Options{Role: RoleTitles, Query: []Parameter{
+		{"title", "string", "A title whose `lost_revisions_at` to look for.", nil},
+	}})
 	// WarmTitles pins up to 10,000 titles at the head of prewarm, in this order.
 	WarmTitles = route[IDs, IDs]("warmTitles", "POST /warm", changesTitles)
 	// UnpinTitles takes titles off the head of prewarm.

@@ -114,7 +114,8 @@ func (a *Archive) Names(ctx context.Context, folder ledger.Archive) (names []med
 	v, end := a.visit(ctx, folder)
 	defer end()
 	for found := range v.list(minio.ListObjectsOptions{Prefix: v.key}, &err) {
-		if name, foreign := url.QueryUnescape(path.Base(found.Key)); foreign == nil {
+		name, foreign := url.QueryUnescape(path.Base(found.Key))
+		if foreign == nil && found.Key != v.key+probes {
 			names = append(names, media.TitleID(name))
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"math"
 	"net/http"
 	"path"
+	"strings"
 
 	"github.com/minio/minio-go/v7"
 	"golang.org/x/sync/errgroup"
@@ -23,11 +24,42 @@ const (
 )
 
 // List visits the wanted segments in a folder, until visit returns false.
-func (a *Archive) List(ctx context.Context, folder ledger.Archive, wanted func(media.Key) bool, visit func(ledger.Object) bool) (err error) {
+func (a *Archive) List(ctx context.Context, folder ledger.Archive, wanted func(media.Key) bool, visit func(ledger.Object) bool) error {
+	return a.listUnder(ctx, folder, "", wanted, visit)
+}
+
+// ListTrack is List for the segments under one name.
+func (a *Archive) ListTrack(ctx context.Context, folder ledger.Archive, name media.TitleID, wanted func(media.Key) bool, visit func(ledger.Object) bool) error {
+	return a.listUnder(ctx, folder, titleIn("", name), wanted, visit)
+}
+
+// ListSegment is List for one segment, whose hash is not known.
+func (a *Archive) ListSegment(ctx context.Context, folder ledger.Archive, key media.Key, visit func(ledger.Object) bool) error {
+	prefix := strings.TrimSuffix(objectOf("", disk.Copy{Key: key}), media.Digest{}.String())
+	return a.listUnder(ctx, folder, prefix, func(found media.Key) bool { return found == key }, visit)
+}
+
+// Holds reports whether a folder has an object of one of a title's wanted tracks.
+func (a *Archive) Holds(ctx context.Context, folder ledger.Archive, title media.TitleID, wanted func(name media.TitleID) bool) (bool, error) {
+	names, err := a.Tracks(ctx, folder, []media.TitleID{title})
+	v, end := a.visit(ctx, folder)
+	defer end()
+	for _, name := range names {
+		if err != nil || !wanted(name) {
+			continue
+		}
+		for range v.list(minio.ListObjectsOptions{Prefix: titleIn(v.key, name), Recursive: true}, &err) { // some stores list empty folders
+			return true, nil
+		}
+	}
+	return false, err
+}
+
+func (a *Archive) listUnder(ctx context.Context, folder ledger.Archive, prefix string, wanted func(media.Key) bool, visit func(ledger.Object) bool) (err error) {
 	v, end := a.visit(ctx, folder)
 	defer end()
 	var pending []disk.Copy
-	for found := range v.list(minio.ListObjectsOptions{Prefix: v.key, Recursive: true}, &err) {
+	for found := range v.list(minio.ListObjectsOptions{Prefix: v.key + prefix, Recursive: true}, &err) {
 		c, other := disk.ParseCopy(path.Base(found.Key))
 		if other != nil || found.Key != objectOf(v.key, c) || !wanted(c.Key) {
 			continue

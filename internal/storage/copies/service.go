@@ -39,6 +39,8 @@ type Ledger interface {
 	Voided(member.ID) member.LogIndex
 	Record(media.Key) (ledger.Record, bool, error)
 	Setting(name string) ([]byte, bool)
+	AwaitedTitles(member.ID) string
+	HasLost(media.TitleID) bool
 }
 
 // Config describes one node's service.
@@ -73,12 +75,13 @@ type Service struct {
 	ctx     context.Context // of work that outlives a request
 	stop    context.CancelFunc
 
-	cache     *cache
-	crowds    *crowds
-	aheads    aheads
-	flights   flights
-	announced atomic.Pointer[member.History]
-	recording atomic.Pointer[time.Time] // since when
+	cache      *cache
+	crowds     *crowds
+	aheads     aheads
+	flights    flights
+	announced  atomic.Pointer[member.History]
+	recording  atomic.Pointer[time.Time] // since when
+	beforeSave atomic.Pointer[func(context.Context, media.Key)]
 
 	holding holding
 	damage  damage
@@ -123,6 +126,7 @@ func New(cfg Config) *Service {
 	cfg.Net.OpenToWorkers("PUT "+transfer.Route, "PUT "+transfer.AheadRoute, "GET "+transfer.AheadRoute, "PUT "+transfer.JoinRoute)
 	peer.HandleCall(cfg.Net, sizesPath, s.serveSizes)
 	peer.HandleCall(cfg.Net, storedPath, s.serveStored)
+	peer.HandleCall(cfg.Net, lostPath, s.serveLost)
 	peer.HandleCall(cfg.Net, checkPath, s.serveCheck)
 	return s
 }

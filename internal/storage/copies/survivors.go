@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -43,6 +44,9 @@ func (s *Service) BeginRecording() (end func()) {
 	return func() { s.recording.Store(nil) }
 }
 
+// BeforeSaves has each save call look, which may find an earlier copy elsewhere and record it.
+func (s *Service) BeforeSaves(look func(context.Context, media.Key)) { s.beforeSave.Store(&look) }
+
 // recorder gives a live node that may still record a survivor, or None.
 func (s *Service) recorder() member.ID {
 	history := s.announced.Load()
@@ -62,6 +66,9 @@ func (s *Service) recorder() member.ID {
 
 // awaitSurvivors returns once no live node can have an earlier copy of the segment to record.
 func (s *Service) awaitSurvivors(ctx context.Context, key media.Key) error {
+	if look := s.beforeSave.Load(); look != nil {
+		(*look)(ctx, key)
+	}
 	for id := s.recorder(); id != member.None; id = s.recorder() {
 		if _, saved, err := s.cfg.Ledger.Record(key); saved || err != nil {
 			return err
@@ -71,4 +78,34 @@ func (s *Service) awaitSurvivors(ctx context.Context, key media.Key) error {
 		}
 	}
 	return nil
+}
+
+const lostPath = "/v8/copies/lost"
+
+// HoldersOfLost lists the nodes that have stored tracks of a title which the ledger does not know.
+func (s *Service) HoldersOfLost(ctx context.Context, title media.TitleID) (nodes []member.ID, err error) {
+	for _, node := range s.cfg.Net.Members() {
+		if s.cfg.Ledger.AwaitedTitles(node.ID) == "" {
+			continue
+		}
+		var holds bool
+		if node.ID == s.cfg.Self {
+			holds, err = s.serveLost(ctx, node.ID, title)
+		} else {
+			err = s.cfg.Net.Call(ctx, node.ID, lostPath, title, &holds)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("ask %s: %w", node.ID, err)
+		}
+		if holds {
+			nodes = append(nodes, node.ID)
+		}
+	}
+	return nodes, nil
+}
+
+func (s *Service) serveLost(_ context.Context, _ member.ID, title media.TitleID) (bool, error) {
+	return slices.ContainsFunc(s.Provenance.Survivors(), func(name media.TitleID) bool {
+		return name.Base() == title && s.cfg.Ledger.HasLost(name)
+	}), nil
 }

@@ -1,7 +1,6 @@
 package repair_test
 
 import (
-	"slices"
 	"testing"
 	"time"
 
@@ -9,7 +8,6 @@ import (
 
 	"github.com/wick-cluster/wick/internal/bucket"
 	"github.com/wick-cluster/wick/internal/bucket/buckettest"
-	"github.com/wick-cluster/wick/internal/known"
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/media"
 )
@@ -26,10 +24,23 @@ func TestDeletingOldRevisionsErasesOrNamesOneThatOnlyTheArchiveKnows(t *testing.
 	require.Empty(t, c.Apply(ledger.Command{Titles: []media.Title{{ID: first.At(2), Plan: plan}}}).Refused)
 	require.Empty(t, c.Apply(ledger.Command{Delete: []ledger.Deletion{{ID: first}}}).Refused)
 	require.Positive(t, c.Ledger.Deletions())
-	named := func() bool {
-		return slices.ContainsFunc(c.Ledger.Archives(), func(a ledger.Archive) bool { return a.Left.Objects > 0 })
+	require.Eventually(t, c.cleared, patience, poll)
+	places := func(id media.TitleID) []string {
+		found, err := c.services[2].FindLost(t.Context(), id)
+		require.NoError(t, err)
+		return found
 	}
-	require.Eventually(t, func() bool { return c.cleared() || named() }, patience, poll)
-	erased := len(c.objects()) == 0
-	known.Bug(t, "Should be true", func(t require.TestingT) { require.True(t, erased || named()) })
+	require.Equal(t, []string{c.Node(1).Archive.Folder()}, places(first))
+	require.Empty(t, places("another"))
+}
+
+func TestTheNodesThatHoldALostRevisionAreNamed(t *testing.T) {
+	c := afterLoss(t, "a", "b", "c")
+	c.startAll()
+	require.Eventually(t, func() bool { return len(c.Ledger.Settings(ledger.SurvivorsPrefix)) == 3 }, patience, poll)
+	for id, want := range map[media.TitleID][]string{c.segments[0].Key.Title: {"n1", "n2", "n3"}, "another": nil} {
+		places, err := c.services[2].FindLost(t.Context(), id)
+		require.NoError(t, err)
+		require.Equal(t, want, places)
+	}
 }

@@ -2,8 +2,10 @@ package repair
 
 import (
 	"context"
+	"fmt"
 	"slices"
 
+	"github.com/wick-cluster/wick/internal/bucket"
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/media"
 )
@@ -54,4 +56,30 @@ func (s *Service) markOrphans(ctx context.Context, stored []media.TitleID) error
 		}
 	}
 	return nil
+}
+
+// FindLost names the nodes and the archive's folders that have tracks of a title which only a lost ledger knew.
+// No deletion of single revisions reaches those, since a backup may yet put them on air.
+func (s *Service) FindLost(ctx context.Context, title media.TitleID) (places []string, _ error) {
+	nodes, err := s.cfg.Copies.HoldersOfLost(ctx, title)
+	if err != nil {
+		return nil, err
+	}
+	for _, node := range nodes {
+		places = append(places, node.String())
+	}
+	for _, folder := range s.cfg.Ledger.Archives() {
+		if folder.Cleared == ledger.Borrowed && !s.mayTakeOver(folder) {
+			continue
+		}
+		holds, err := s.cfg.Archive.Holds(ctx, folder, title, s.cfg.Ledger.HasLost)
+		wasRetired := bucket.IsGone(err) && !s.cfg.Archive.Owns(folder.Folder)
+		if err != nil && !wasRetired {
+			return nil, fmt.Errorf("list %s: %w", folder.Folder, err)
+		}
+		if holds {
+			places = append(places, folder.Folder)
+		}
+	}
+	return places, nil
 }

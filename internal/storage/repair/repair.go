@@ -158,6 +158,7 @@ func New(cfg Config) *Service {
 		s.repaired.WithLabelValues(a.String())
 	}
 	s.wiped.Store(cfg.Store.Empty())
+	cfg.Copies.BeforeSaves(s.recordIfEvicted)
 	return s
 }
 
@@ -172,7 +173,7 @@ func (s *Service) Run(ctx context.Context) {
 	defer parts.Wait()
 	for _, part := range []func(context.Context){
 		s.watch, s.scrub, s.sweep, s.recordSurvivors, s.eraseDeleted, s.spreadFresh,
-		s.makeRoom, s.tendArchive, s.scrubArchive, s.eraseLateUploads, s.recallWatched, s.cfg.Archive.Probe, s.cfg.Archive.KeepUses,
+		s.makeRoom, s.tendArchive, s.searchArchive, s.scrubArchive, s.eraseLateUploads, s.recallWatched, s.cfg.Archive.Probe, s.cfg.Archive.KeepUses,
 	} {
 		parts.Go(func() { part(ctx) })
 	}

@@ -40,6 +40,7 @@ func (c Cluster) FindEvicted(ctx context.Context, archive Archive) error {
 // searchAll goes through the cluster's own folders: those that the backup lists, or the ledger, or the bucket.
 func (r *Restore) searchAll(ctx context.Context, archive Archive, inBackup []ledger.Archive) error {
 	var folders []string
+	searched := r.into.Ledger.CatalogVersion()
 	own, err := archive.Folders(ctx)
 	// A segment that the backup records on disks may have been evicted since. Repair looks for it in listed folders only.
 	for _, folder := range own {
@@ -53,6 +54,13 @@ func (r *Restore) searchAll(ctx context.Context, archive Archive, inBackup []led
 	for _, folder := range slices.Compact(slices.Sorted(slices.Values(append(folders, own...)))) {
 		err = errors.Join(err, r.search(ctx, archive, ledger.Archive{Folder: folder}))
 	}
+	if err != nil {
+		searched = 0
+	}
+	if err != nil || r.sawLostTitle { // repair goes on from here
+		_, noteErr := r.into.Commit(ledger.Command{Settings: []ledger.Setting{ledger.ArchiveSearched(searched)}})
+		err = errors.Join(err, noteErr)
+	}
 	return err
 }
 
@@ -61,7 +69,7 @@ func (r *Restore) search(ctx context.Context, archive Archive, folder ledger.Arc
 		listErr := archive.List(ctx, folder, r.lacks, func(o ledger.Object) bool {
 			var title *media.Title
 			title, _, err = r.into.Ledger.Title(o.Key.Title)
-			if title == nil || !fits(title, o) {
+			if title == nil || !o.Fits(title) {
 				return err == nil
 			}
 			return visit(o.Adoption)
@@ -70,17 +78,14 @@ func (r *Restore) search(ctx context.Context, archive Archive, folder ledger.Arc
 	})
 }
 
-// fits reports whether an object is shown to be of the media that its name has now. A hashed name shows that by
-// itself. One from release 0.4 or older is a revision's id, which a lost ledger may have given to other media.
-func fits(title *media.Title, o ledger.Object) bool {
-	return o.Key.Title.Hashed() || o.Label.Matches(ledger.LabelOf(title.Plan))
-}
-
 // lacks counts a failed read as no.
 func (r *Restore) lacks(key media.Key) bool {
 	if _, saved, err := r.into.Ledger.Record(key); saved || err != nil {
 		return false
 	}
 	_, known, _ := r.into.Ledger.Title(key.Title)
+	if !known && !r.into.Ledger.Deleted(key.Title) {
+		r.sawLostTitle = true
+	}
 	return known
 }

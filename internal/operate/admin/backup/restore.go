@@ -40,6 +40,8 @@ type Restore struct {
 
 	into   Cluster
 	backup *Backup
+	// sawLostTitle says that the archive has a track which the ledger still lacks.
+	sawLostTitle bool
 }
 
 // ErrNotAwaited keeps another cluster's backup from opening what only this one's has taken down.

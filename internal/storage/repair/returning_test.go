@@ -1,0 +1,62 @@
+package repair_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wick-cluster/wick/internal/bucket/buckettest"
+	"github.com/wick-cluster/wick/internal/ledger"
+	"github.com/wick-cluster/wick/internal/media"
+	"github.com/wick-cluster/wick/internal/storage/copies/copiestest"
+)
+
+// loseTitle leaves the title's segments to the archive, and to a ledger that has only its folders.
+func (c archived) loseTitle() {
+	c.evictAll()
+	var folders ledger.Command
+	for _, a := range c.Ledger.Archives() {
+		folders.Settings = append(folders.Settings, a.Setting())
+	}
+	for _, stop := range c.stops {
+		stop()
+	}
+	c.LoseLedger()
+	c.Apply(folders)
+	c.startAll()
+	require.Eventually(c.t, func() bool { return c.awaitsTitles() && c.Node(3).Archive.Writable() }, patience, poll)
+}
+
+func (c archived) awaitsTitles() bool {
+	stored, _ := c.Ledger.ArchiveSearch()
+	return stored.Value != nil
+}
+
+func TestATitleThatIsImportedAgainGetsItsEvictedSegmentsBack(t *testing.T) {
+	t.Parallel()
+	c := newArchived(t, buckettest.Start(t))
+	c.loseTitle()
+	c.Import(copiestest.Length)
+	require.Eventually(t, func() bool { return !c.awaitsTitles() }, patience, poll)
+	for _, s := range c.segments {
+		c.watch(1, s)
+	}
+}
+
+func TestASaveFindsAnEvictedSegmentBeforeTheSearchDoes(t *testing.T) {
+	t.Parallel()
+	c := newArchived(t, buckettest.Start(t))
+	c.loseTitle()
+	for _, stop := range c.stops {
+		stop()
+	}
+	c.Import(copiestest.Length)
+	first := c.segments[0]
+	other := copiestest.NewSegment(int(first.Key.Index), size+1)
+	require.Eventually(t, func() bool { // a save outwaits no bucket that stalls
+		_, _ = c.Node(3).Save(t.Context(), other.Key, other.Body, media.Start, 2)
+		_, saved, _ := c.Ledger.Record(first.Key)
+		return saved
+	}, patience, poll)
+	require.Equal(t, first.Digest, c.Record(first).Digest)
+}
