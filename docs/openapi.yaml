@@ -240,6 +240,8 @@ paths:
       tags: [Many titles at once]
       summary: Says what is left of deleted titles
       description: The last copy and record are gone when `revisions` is 0. That leaves out any `lost_folders`, which no wait would clear. It takes the admin token, or one with the role `titles`.
+      parameters:
+        - {name: title, in: query, schema: {type: string}, description: A title whose `lost_revisions_at` to look for.}
       responses:
         "200": {description: OK, content: {application/json: {schema: {$ref: '#/components/schemas/Deleting'}}}}
         default: {$ref: '#/components/responses/Refusal'}
@@ -1030,6 +1032,7 @@ components:
         working: {type: boolean, description: False once all is erased but the `remains`.}
         remains: {type: array, items: {$ref: '#/components/schemas/Leftover'}}
         lost_folders: {type: array, items: {$ref: '#/components/schemas/LostFolder'}, description: 'Given only at /catalog/deletions. The other fields say nothing of these folders, since no wait would end.'}
+        lost_revisions_at: {type: array, items: {type: string}, description: Names the nodes and the archive's folders that have a revision of the `title` which a recovery lost.}
     Double:
       type: object
       description: A title that a folder's import made of another title's film.

@@ -33,8 +33,10 @@ So a lost revision stays until its whole title is deleted, or a restore gives it
 ## What can't be fixed
 Each proof gives two pasts that leave the cluster with the same bytes, and call for different answers.
 
-**A segment whose record and copies are all lost.** In one past it was saved, and in the other nobody asked for it. The second must be encoded, so the first is too. The recipe and the encoder's build make those the same bytes, unless an encoder is faulty. If they do differ, viewers have had both by the time that a backup shows it. To take the backup's hash would then break the promise a second time, and leave a record that no copy or encode can meet. What wick can do is to use every trace before it serves: the backup, the disks, and now [the archive](bugs/a-recovery-served-before-it-searched-the-archive.md). It does not yet search the archive for a title that is imported later.
+**A segment whose record and copies are all lost.** In one past it was saved, and in the other nobody asked for it. The second must be encoded, so the first is too. The recipe and the encoder's build make those the same bytes, unless an encoder is faulty. If they do differ, viewers have had both by the time that a backup shows it. To take the backup's hash would then break the promise a second time, and leave a record that no copy or encode can meet. What wick can do is to use every trace before it serves: the backup, the disks, and now [the archive](bugs/a-recovery-served-before-it-searched-the-archive.md). It also searches the archive for [a title that is imported later](bugs/a-title-that-returned-missed-its-archive.md).
 
 **Two revisions from 0.4 or older with one number.** Their URLs have only that number, so the old release has already served both films under them. One URL can't go on giving both. Another number would keep the backup's plan, but none of the URLs that were promised. Later releases name tracks by content, so they make no new such pair.
 
 **A takedown that no ledger, disk or backup kept.** In one past the operator withdrew the title after the backup, and in the other not. A restore that kept every title down would be right in the first, and would undo every release in the second.
+
+**A revision that only a ledger of version 6 had.** Its title's older revisions were deleted after the last backup. Disks of that version kept the tombstones, and no plans. In one past the lost revision was the first film without its subtitles, and in the other a new master, since the first had to go. So the backup's revisions must stay deleted. An import or a later backup brings the title back.

@@ -158,3 +158,13 @@ func TestARestoreListsAFolderWhoseSegmentsTheBackupRecordsOnDisks(t *testing.T) 
 	require.Len(t, next.Archives(), 1)
 	require.Equal(t, lost.folder(), next.Archives()[0].Folder)
 }
+
+func TestASearchThatMeetsALostTitleLeavesItsReturnToRepair(t *testing.T) {
+	for _, c := range []cluster{empty(), newCluster(t, time.Minute)} {
+		lacksIt := c.TitleCount() == 0
+		require.NoError(t, c.target(keyOf(1)).FindEvicted(t.Context(), newCluster(t, time.Minute).evicts(t)))
+		require.False(t, c.ArchiveIsUnsearched())
+		c.must(t, replaceWith(film("b", 1)))
+		require.Equal(t, lacksIt, c.ArchiveIsUnsearched())
+	}
+}

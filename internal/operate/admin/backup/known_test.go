@@ -60,3 +60,16 @@ func TestADisksPromotionIsMergedInMidUpgrade(t *testing.T) {
 	_, err = next.Encode(cmd)
 	known.Bug(t, "being upgraded", func(t require.TestingT) { require.NoError(t, err) })
 }
+
+func TestARevisionThatOutlivedItsBackupsComesBackFromDisksOfVersion6(t *testing.T) {
+	lost := ofVersion6().must(t, replaceWith(first))
+	backup := lost.backUp(t)
+	disk := lost.must(t, replaceWith(second)).must(t, remove(first.ID)).note(t)
+	next := lost.recovered(t, nil).withOld(t, disk).upgraded(t)
+	next.merge(t, backup, keyOf(1))
+	known.Bug(t, "not to be nil", func(check require.TestingT) { require.NotNil(check, next.onAir(t, "a")) })
+
+	require.True(t, next.isDisputed(t, "a"))
+	next.merge(t, lost.backUp(t), keyOf(1))
+	next.requireOnAir(t, second)
+}
