@@ -157,8 +157,8 @@ func TestAColumnThatLooksLikeARestrictionRefusesTheCatalogue(t *testing.T) {
 		return err
 	}
 	for _, column := range []string{
-		"Available From (UTC)=", "availableFromDate=", "available_to=", "embargo_date=", "Expires=", "withdrawn=yes", "DRM=widevine", "is_hidden=1",
-		"licence_start=1/3/99", "valid_to=2001-01-01", "endDate=36892", "publish_at=4076006400", "Rights End=Mar 2001",
+		"Available From (UTC)=2999-01-01", "availableFromDate=soon", "available_to=2001-01-01", "embargo_date=?", "Expires=2001-01-01", "withdrawn=yes", "DRM=widevine", "is_hidden=1",
+		"licence_end=1/3/99", "valid_to=2001-01-01", "endDate=36892", "publish_at=4076006400", "Rights End=Mar 2001",
 		"status=Draft", "published=FALSE", "visibility=private",
 		"release_date=2999-03-01", "Sperrfrist=01.03.2999", "公開日=2999/3/1 20:00 JST",
 	} {

@@ -146,11 +146,6 @@ func (h *header) check() error {
 			}
 		}
 	}
-	for _, ignored := range h.ignoredColumns() {
-		if err := ignored.checkHeading(); err != nil {
-			return err
-		}
-	}
 	return nil
 }
 

@@ -1,6 +1,7 @@
 package catalog_test
 
 import (
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -27,7 +28,7 @@ func TestARestrictionIsFoundHoweverItIsWritten(t *testing.T) {
 		"status=Taken down", "status=Not available", "status=NOT_PUBLISHED", "status=On hold", "status=ComingSoon", "status=suspended",
 		"status=No longer available", "workflowState=Pending review", "isactive=0", "videostatus=draft",
 		"DRM required=yes", "drm_type=widevine", "requiresDRM=1", "archived=true", "On hold=x", "drm_free=no",
-		"licence_start=1 Mar 01", "contractEnd=2001-03-01", "contractenddate=2001-03-01", "golive=2001-03-01", "rights=until 2001",
+		"licence_end=1 Mar 01", "contractEnd=2001-03-01", "contractenddate=2001-03-01", "golive=2099-03-01", "rights=until 2001",
 	}
 	for _, layout := range []string{
 		"1/2/06", "02/01/06", "02.01.06", "2-Jan-06", "2 Jan 06", "1/2/06 15:04", time.RFC1123, time.RFC850, time.UnixDate,
@@ -84,5 +85,81 @@ func TestAPastDateIsIgnoredOnlyUnderAHeadingThatIsKnownToBeHarmless(t *testing.T
 		for _, heading := range []string{"date", "Date added", "lastModified", "cms_ingest_date", "Erstellt am", "Erscheinungsdatum", "date de sortie", "Fecha de estreno", "公開日"} {
 			assert.NoError(t, readColumn(heading+"="+date), heading)
 		}
+	}
+}
+
+func TestAnEmbargoIsFoundInAnyLanguageAndZone(t *testing.T) {
+	columns := []string{
+		"Sperrfrist=YYYY0301", "Freigabe=4102358400", "disponible=73050", "公開日=YYYY0301", "Kinostart=März YYYY", "estreno=marzo de YYYY",
+		"release=Q2 YYYY", "release=Spring YYYY", "release=YYYY-W09", "release_date=0103YYYY", "公開日=令和40年3月1日",
+		"Gesperrt=ja", "Status=Entwurf", "Veröffentlicht=nein", "statut=brouillon", "published=FALSCH", "Sperrfrist=Ostern",
+	}
+	for _, date := range []string{
+		"1. März YYYY", "1er mars YYYY", "1 de marzo de YYYY", "1 марта YYYY г.", "1. maaliskuuta YYYY", "01-mrt-YYYY", "1 III YYYY", "YYYY. március 1.",
+		"YYYY. 03. 01.", "1. 3. YYYY", "01 03 YYYY", "YYYY년 3월 1일", "YYYY年３月１日", "١/٣/YYYY", "ngày 1 tháng 3 năm YYYY", "YYYY–03–01", "YYYY_03_01",
+		"YYYY-03-01 00:00 CET", "ab:01.03.YYYY", "2001-03-01 / YYYY-03-01",
+	} {
+		columns = append(columns, "x="+date, "Erscheinungsdatum="+date, "release_date="+date)
+	}
+	for zone, hours := range map[string]int{"PST": -8, "ET": -5, "(America/Los_Angeles)": -8, "Pacific Time": -8, "GMT-8": -8, "CET": 1} {
+		soon := time.Now().UTC().Add(time.Duration(hours+2) * time.Hour)
+		columns = append(columns, "premiere="+soon.Format("2006-01-02 15:04 ")+zone)
+	}
+	for _, column := range columns {
+		column = strings.ReplaceAll(column, "YYYY", strconv.Itoa(time.Now().Year()+2))
+		assert.ErrorContains(t, readColumn(column), "looks like a restriction", column)
+	}
+}
+
+func TestAColumnIsRefusedOnlyForACellThatCouldRestrict(t *testing.T) {
+	for heading, cells := range map[string]struct{ harmless, restricting string }{
+		"drm":                  {"no|FALSE|0|none|", "yes|widevine"},
+		"is_deleted":           {"0|f|NULL|FALSCH|\\N", "1"},
+		"deleted_at":           {"NULL|0000-00-00 00:00:00", "2001-03-01"},
+		"archived_at":          {"", "2001-03-01"},
+		"Geo restrictions":     {"None|-|[]|worldwide", "DE"},
+		"unrestricted":         {"yes", "no"},
+		"hidden":               {"false|☐", "✓|*"},
+		"expires":              {"never|N/A|9999-12-31", "2001-03-01|2099-03-01|soon"},
+		"embargo":              {"no|2001-03-01", "yes|2099-03-01|since 2001-03-01"},
+		"Embargo until":        {"2001-03-01", "further notice"},
+		"embargo_start":        {"", "2001-03-01"},
+		"unavailable_from":     {"", "2001-03-01"},
+		"not available from":   {"", "2001-03-01"},
+		"Available From (UTC)": {"2001-03-01|1 Mar 01|", "2099-03-01|TBD|Easter"},
+		"available online":     {"yes", "no"},
+		"licence_start":        {"1 Mar 01|2001", "2099|TBD"},
+		"Video publish time":   {"Mar 1, 2001|" + time.Now().UTC().Format("2006-01-02 15:04 CET"), "Mar 1, 2099"},
+		"online":               {"2001-03-01", "until 2001-03-01|2001-03-01 - 2002-03-01"},
+		"not_before":           {"2001-03-01", "2099-03-01"},
+		"not_after":            {"", "2001-03-01"},
+		"kill date":            {"", "2001-03-01"},
+		"publish_down":         {"", "2001-03-01"},
+		"Verfügbar ab":         {"1. März 2001", "1. März 2099"},
+		"Verfügbar bis":        {"", "1. März 2001|20010301"},
+	} {
+		for cell := range strings.SplitSeq(cells.harmless, "|") {
+			assert.NoError(t, readColumn(heading+"="+cell), "%s: %s", heading, cell)
+		}
+		for cell := range strings.SplitSeq(cells.restricting, "|") {
+			assert.ErrorContains(t, readColumn(heading+"="+cell), "looks like a restriction", "%s: %s", heading, cell)
+		}
+	}
+}
+
+func TestTheUsualColumnsOfAnExportAreOnlyIgnored(t *testing.T) {
+	columns := []string{
+		"year=1999", "startYear=1999", "Release Year=1999", "rating=PG-13", "rating=7.5/10", "Rating=4.5.10", "Age restricted=yes", "featured=no", "Public domain=no",
+		"4K available=no", "Closed captions available=no", "embedding_enabled=false", "ping_status=closed", "Monetization status=off", "credits_start=5400",
+		"sequel=12 Monkeys 1995", "slug=match-2001-03-01", "url=https://example.com/2001/03/01/a", "original_file=2001-03-01.mov", "tags=news, 2001-03-01",
+	}
+	for _, heading := range []string{
+		"post_date", "post_date_gmt", "pubDate", "Publish Date", "Match date", "Date of lecture", "Date taken", "last_air_date", "inserted_at", "Digitised", "DVD",
+		"lastmod", "Hochgeladen am", "Produktionsdatum", "Date de publication", "Fecha de alta", "Data di inserimento", "Publicatiedatum", "Дата добавления", "登録日",
+	} {
+		columns = append(columns, heading+"=2001-03-01")
+	}
+	for _, column := range columns {
+		assert.NoError(t, readColumn(column), column)
 	}
 }
