@@ -442,11 +442,8 @@ func TestAListingWithAnotherKeyForARenamedFileIsRefused(t *testing.T) {
 
 func TestAFilmThatAnEarlierReleaseDeletedStaysSoInARenamedFolder(t *testing.T) {
 	s := newShelf(t, map[string]string{"/library/films/The Harbour.mp4": "film", "/library/x/main.mp4": "x", "/library/y/main.mp4": "y", "/library/bour.mp4": "z"})
-	for _, id := range []media.TitleID{"new-the-harbour", "old-main"} {
-		deleted := merge.Title{ID: id, Tombstones: []merge.Tombstone{{Content: (&media.Title{ID: id}).Content(), ID: id}}}
-		_, err := s.Commit(t.Context(), ledger.Command{Merge: &merge.State{Titles: []merge.Title{deleted}}})
-		require.NoError(t, err)
-	}
+	s.mergeBareDeletion("new-the-harbour")
+	s.mergeBareDeletion("old-main")
 	assert.Contains(t, fmt.Sprint(s.must(api.Catalog{}, s.scan("/library/")).Notes), "title new-the-harbour")
 	assert.Equal(t, map[string]string{"x-main": "x", "y-main": "y", "bour": "z"}, s.onAir())
 	assert.Equal(t, 1, s.must(api.Catalog{}, sourceRow("chosen", "/library/films/The Harbour.mp4")).Added)
@@ -480,4 +477,55 @@ func TestARestrictedFilmStaysSoWhenItIsRenamedAndEdited(t *testing.T) {
 	s.must(api.Catalog{}, s.scan("/library/"))
 	onAir := s.onAir()
 	known.Bug(t, `should not contain "b"`, func(t require.TestingT) { require.NotContains(t, onAir, "b") })
+}
+
+func TestAScanWithRelativePathsAirsNoRestrictedFilm(t *testing.T) {
+	for restriction, restrict := range restrictions {
+		for _, prefix := range []string{"", "./", "../library/"} {
+			s := newShelf(t, map[string]string{"/library/new/a.mp4": "film"})
+			s.must(api.Catalog{}, s.scan("/library/"))
+			restrict(s, "new-a", "/library/new/a.mp4")
+			s.rename("/new/", "/films/")
+			s.files["/library/copy.mp4"], s.files["/library/open.mp4"] = "film", "open"
+			rows := strings.NewReplacer("/library/", prefix, ",copy,", ",A Copy,").Replace(s.scan("/library/"))
+			for range 2 {
+				s.must(api.Catalog{Base: "/library", SkipBad: true}, rows)
+				assert.Equal(t, map[string]string{"open": "open"}, s.onAir(), "%s, %q", restriction, prefix)
+			}
+		}
+	}
+}
+
+func TestOneCatalogueMayGiveAFileTwoTitles(t *testing.T) {
+	s := newShelf(t, map[string]string{"/library/a.mp4": "film"})
+	const clip = "id,name,source\nclip,A Clip,a.mp4\n"
+	s.must(api.Catalog{Base: "/library"}, clip)
+	assert.Equal(t, 1, s.must(api.Catalog{Base: "/library", DryRun: true}, clip+"a,The Film,a.mp4\n").Added)
+	restrictions["withdrawn"](s, "clip", "")
+	assert.Zero(t, s.must(api.Catalog{Base: "/library"}, clip+"a,a,a.mp4\n").Added)
+}
+
+func TestAnEarlierReleasesDeletionClaimsNoFileOfALivingTitle(t *testing.T) {
+	s := newShelf(t, map[string]string{"/library/new/Harbour.mp4": "film"})
+	s.must(api.Catalog{}, s.scan("/library/"))
+	s.mergeBareDeletion("old-harbour")
+	s.rename("/new/", "/films/")
+	_, err := s.try(api.Catalog{Protect: &firstKey}, s.scan("/library/"))
+	requireRefusal(t, err, http.StatusConflict, "title new-harbour")
+	s.must(api.Catalog{}, s.scan("/library/"))
+	assert.Equal(t, "/library/films/Harbour.mp4", s.mustTitle(t, "new-harbour").Source)
+}
+
+func TestADeletedStandInClaimsNoFile(t *testing.T) {
+	s := newShelf(t, map[string]string{"/library/01.mp4": "film"})
+	s.must(api.Catalog{}, "id,duration\ndemo-01,10\n")
+	restrictions["deleted"](s, "demo-01", "")
+	assert.Equal(t, 1, s.must(api.Catalog{}, s.scan("/library/")).Added)
+}
+
+// mergeBareDeletion leaves what a deletion before cluster version 7 did.
+func (s *shelf) mergeBareDeletion(id media.TitleID) {
+	deleted := merge.Title{ID: id, Tombstones: []merge.Tombstone{{Content: (&media.Title{ID: id}).Content(), ID: id}}}
+	_, err := s.Commit(s.t.Context(), ledger.Command{Merge: &merge.State{Titles: []merge.Title{deleted}}})
+	require.NoError(s.t, err)
 }

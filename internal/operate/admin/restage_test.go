@@ -80,3 +80,40 @@ func TestTheLiveMasterMovesThoughAStagedOneHasTheSameVideo(t *testing.T) {
 	files := s.filesOf("a")
 	require.Equal(t, []string{"/moved/a.mp4", "/review/a.mp4"}, []string{files.Live.Plan.Source.Location, files.Revisions[0].Plan.Source.Location})
 }
+
+func TestAStagedCopyThatMovesLeavesTheLiveRevisionItsOwnFiles(t *testing.T) {
+	for name, move := range map[string]func(*shelf) (live string){
+		"moved, and listed": func(s *shelf) string {
+			s.rename("/old/in/", "/new/in/")
+			s.must(api.Catalog{}, s.scan("/new/"))
+			return "/old/live/"
+		},
+		"copied, and named in a row": func(s *shelf) string {
+			s.copyAll("/old/in/", "/new/in/")
+			s.must(api.Catalog{}, sourceRow("a", "/new/in/a.mp4"))
+			return "/old/live/"
+		},
+		"moved with the library, and listed": func(s *shelf) string {
+			s.rename("/old/", "/new/")
+			s.must(api.Catalog{}, s.scan("/new/"))
+			return "/new/live/"
+		},
+		"moved with the library, and named in a row": func(s *shelf) string {
+			s.rename("/old/", "/new/")
+			s.must(api.Catalog{}, sourceRow("a", "/new/in/a.mp4"))
+			return "/new/live/"
+		},
+	} {
+		for _, sidecar := range []string{"/old/in/a.de.srt", "/elsewhere.srt"} {
+			t.Run(name, func(t *testing.T) {
+				s := newShelf(t, map[string]string{"/old/live/a.mp4": "film", "/old/in/a.mp4": "film", sidecar: "words"})
+				s.must(api.Catalog{}, sourceRow("a", "/old/live/a.mp4"))
+				s.must(api.Catalog{Stage: true}, sourceRow("a", "/old/in/a.mp4"))
+				live := move(s)
+				files := s.filesOf("a")
+				require.Equal(t, live+"a.mp4", files.Live.Plan.Source.Location)
+				require.Equal(t, "/new/in/a.mp4", files.Revisions[0].Plan.Source.Location)
+			})
+		}
+	}
+}

@@ -1,8 +1,7 @@
 package importer
 
 import (
-	"fmt"
-	"slices"
+	"errors"
 	"strings"
 
 	"github.com/wick-cluster/wick/internal/media"
@@ -11,10 +10,11 @@ import (
 
 // Of a title that was deleted before cluster version 7, the ledger has only the id. If a listing made that, it ends
 // with the name of the file, which stays the same when a folder is renamed. So a new file of such a name is passed
-// over, unless others in the listing have the name too: "main.mp4" tells nothing.
+// over, unless others in the listing have the name too: "main.mp4" tells nothing. A name is only a guess, so any
+// title that has the file's place or content comes first.
 
-// passOverForgotten drops the listed rows that may have the file of such a title.
-func (r *Import) passOverForgotten() error {
+// findForgotten notes the listed rows that may have the file of such a title.
+func (r *Import) findForgotten() error {
 	ends := r.endsOfFreshIDs()
 	if len(ends) == 0 {
 		return nil
@@ -30,27 +30,21 @@ func (r *Import) passOverForgotten() error {
 	if err != nil {
 		return err
 	}
-	owners := map[media.TitleID]media.TitleID{}
+	r.forgotten = map[media.TitleID]media.TitleID{}
 	for row, ids := range candidates {
 		for _, id := range ids {
-			files, err := r.Ledger.FilesOf(id)
-			if err != nil {
+			files, filesErr := r.Ledger.FilesOf(id)
+			state, stateErr := r.Ledger.TitleState(id)
+			if err := errors.Join(filesErr, stateErr); err != nil {
 				return err
 			}
-			isForgotten := len(files.Revisions)+len(files.Restricted) == 0
+			wasStandIn := state.Ended && !state.HadSource // a merged deletion does not say
+			isForgotten := len(files.Revisions)+len(files.Restricted) == 0 && !wasStandIn
 			if isForgotten && r.rowOf(id) == nil { // otherwise its file is still where it was
-				owners[row] = id
+				r.forgotten[row] = id
 			}
 		}
 	}
-	r.byID = nil
-	r.Rows = slices.DeleteFunc(r.Rows, func(row catalog.Row) bool {
-		owner, isOwned := owners[row.ID]
-		if isOwned {
-			r.remark(fmt.Sprintf(`%q is passed over: it may be the file of title %s, which was deleted. If it is not, import a row with an id of your own.`, row.Source, owner))
-		}
-		return isOwned
-	})
 	return nil
 }
 

@@ -22,15 +22,21 @@ import (
 func (r *Import) KeepIDs(ctx context.Context) error {
 	var inUse map[media.TitleID]bool
 	restricted := map[string]media.TitleID{}
-	r.fresh = map[media.TitleID]bool{}
+	r.fresh, r.chosen = map[media.TitleID]bool{}, map[media.TitleID]string{}
 	dropped := map[media.TitleID]bool{}
 	for i := range r.Rows {
 		row := &r.Rows[i]
-		namings := row.Namings()
-		if namings == nil {
+		if row.Source == "" {
 			continue
 		}
 		location, _ := r.locate(row) // a bad one is named later
+		located := *row
+		located.Source = location
+		namings := located.Namings()
+		if namings == nil {
+			r.chosen[row.ID] = location
+			continue
+		}
 		row.Listed = media.IsListable(location)
 		row.Edited = location != row.Source || !row.HasListedName()
 		was, err := r.earlierName(ctx, row.ID, namings)
@@ -62,7 +68,7 @@ func (r *Import) KeepIDs(ctx context.Context) error {
 		switch {
 		case !inUse[was.id]:
 			r.remark(fmt.Sprintf("%q keeps its id, %s.", was.Path, was.id))
-			row.ID, row.Source, row.HasName, inUse[was.id] = was.id, was.Source, row.HasName && strings.HasSuffix(row.Source, "/"+was.Path), true
+			row.ID, row.Source, row.HasName, inUse[was.id] = was.id, was.Source, row.HasName && strings.HasSuffix(location, "/"+was.Path), true
 		case was.deleted && !r.Undelete:
 			r.Bad, dropped[row.ID] = append(r.Bad, catalog.Problem{Line: row.Line, ID: was.id, Cause: fmt.Sprintf("%q may be its file, and %v", was.Path, errDeleted)}), true
 		}
@@ -74,7 +80,7 @@ func (r *Import) KeepIDs(ctx context.Context) error {
 		}
 		return dropped[row.ID]
 	})
-	return r.passOverForgotten()
+	return r.findForgotten()
 }
 
 func idsOf(rows []catalog.Row) map[media.TitleID]bool {

@@ -115,8 +115,10 @@ type Import struct {
 	mayLackPlace bool
 	total        api.ImportResult
 	keys         Keys
-	fresh        map[media.TitleID]bool         // the listed ids that the cluster did not have when the import began
-	byID         map[media.TitleID]*catalog.Row // see rowOf
+	fresh        map[media.TitleID]bool          // the listed ids that the cluster did not have when the import began
+	chosen       map[media.TitleID]string        // the location of each row whose id no listing made
+	forgotten    map[media.TitleID]media.TitleID // by a row's id, the deleted title whose file it may have
+	byID         map[media.TitleID]*catalog.Row  // see rowOf
 
 	Board     *Board
 	reporting sync.Mutex

@@ -52,12 +52,17 @@ func (r *Import) claimants(f *finding, state *ledger.TitleState) (all []owners.O
 			return !f.rollsBack && f.masterIsElsewhere() && o.Had(file.SameContent)
 		case wasItsOwn && len(o.Revisions) == 0: // or two deleted copies would each bar the other
 			return false
+		case r.chosen[o.ID] == f.location && !f.HasListedName(): // an operator wrote both rows, and means both titles
 		case f.isNew && !wasItsOwn: // copies that arrive together each get a title, whichever is read first
 			return !r.fresh[o.ID] || o.IsDown()
 		}
-		return o.Bars(file, title.Availability, time.Now()) // the id is to be replaced, or to come back
+		return o.Bars(file, title.Availability, time.Now())
 	}
-	return slices.DeleteFunc(all, func(o owners.Owner) bool { return !claims(o) }), nil
+	all = slices.DeleteFunc(all, func(o owners.Owner) bool { return !claims(o) })
+	if id := r.forgotten[f.ID]; id != "" && len(all) == 0 && f.plan != nil {
+		all = append(all, owners.Owner{TitleFiles: ledger.TitleFiles{ID: id}})
+	}
+	return all, nil
 }
 
 // masterIsElsewhere reports whether the row's title has another file for its master, at another place.
@@ -102,18 +107,19 @@ func (r *Import) adopt(ctx context.Context, f *finding, file *media.Source, clai
 		for _, known := range filesOf(owner.Revisions) {
 			if known.isMaster() && known.SameContent(file) && r.isGone(ctx, known.Source) {
 				losers = append(losers, loser{owner, known.revision, known.Location})
-				break
 			}
 		}
 	}
 	slices.SortStableFunc(losers, func(a, b loser) int {
 		return cmp.Compare(commonEnd(b.location, f.location), commonEnd(a.location, f.location))
 	})
+	moved := map[media.TitleID]bool{}
 	for _, l := range losers {
-		if l.location != losers[0].location {
+		if l.location != losers[0].location || moved[l.owner.ID] {
 			continue
 		}
-		found, err := r.moveTo(ctx, f, file, l.revision, l.owner.Revisions)
+		moved[l.owner.ID] = true
+		found, err := r.moveTo(ctx, f, file, l.revision, l.owner.TitleFiles)
 		if err != nil {
 			return fmt.Errorf("it is the file that title %s has lost, but %w, in a row with that id", l.owner.ID, err)
 		}
@@ -122,7 +128,7 @@ func (r *Import) adopt(ctx context.Context, f *finding, file *media.Source, clai
 	return nil
 }
 
-func (r *Import) moveTo(ctx context.Context, f *finding, file *media.Source, revision *media.Title, living []*media.Title) (moves, error) {
+func (r *Import) moveTo(ctx context.Context, f *finding, file *media.Source, revision *media.Title, title ledger.TitleFiles) (moves, error) {
 	if revision.Plan.Undigested() { // only samples have matched, so it must not get this file's digest
 		there, err := r.Sources.Recognize(ctx, revision.Plan.Source, f.location, false)
 		if err != nil {
@@ -133,7 +139,10 @@ func (r *Import) moveTo(ctx context.Context, f *finding, file *media.Source, rev
 	if err := r.checkSidecars(ctx, revision, file); err != nil {
 		return nil, err
 	}
-	return search{Import: r, base: revision, location: f.location, same: file, probed: f.plan}.findMoves(ctx, living)
+	found, err := search{Import: r, base: revision, location: f.location, same: file, probed: f.plan}.findMoves(ctx, title.Revisions)
+	asOwnRow := finding{location: f.location, moves: found}
+	r.chooseMoves(ctx, &asOwnRow, revision, title)
+	return asOwnRow.movesIfSame, err
 }
 
 func commonEnd(a, b string) (n int) {
@@ -161,6 +170,8 @@ func (r *Import) notePassed(c *change, f *finding, state *ledger.TitleState) err
 		if r.DryRun {
 			c.Changes = append(c.Changes, api.Change{ID: string(owner.ID), Outcome: api.Updated})
 		}
+	case owner.ID == r.forgotten[f.ID]:
+		note = fmt.Sprintf("%q is passed over: it may be the file of title %s, which was deleted. If it is not, import a row with an id of your own.", file, owner.ID)
 	case len(owner.Revisions) == 0:
 		note = fmt.Sprintf("%q is passed over: it was a file of title %s, which was deleted, or lost with a ledger.", file, owner.ID)
 	case !f.isReadBy(owner.Live):

@@ -2,10 +2,12 @@ package importer
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/encode"
@@ -115,6 +117,9 @@ func (s search) find(ctx context.Context, file knownFile) (*media.Source, error)
 	}
 	expected := source.MovedWith(file.Location, master.Location, s.location)
 	if to := s.byDigest(file, expected); to != nil {
+		if !slices.Contains(expected, to.Location) {
+			to = cmp.Or(s.inMovedLibrary(ctx, file), to)
+		}
 		if to.Location == file.Location || s.wouldLoseSubtitles(ctx, file, to) {
 			return nil, nil
 		}
@@ -141,6 +146,21 @@ func (s search) find(ctx context.Context, file knownFile) (*media.Source, error)
 		return nil, fmt.Errorf("its %s is not at the new place (%w): put it there too, or make a new revision with --replace", file.track, fromSources(absent))
 	}
 	return nil, nil
+}
+
+// inMovedLibrary finds a lost file whose path has changed as the base's master's has, as when a folder above both is renamed.
+func (s search) inMovedLibrary(ctx context.Context, file knownFile) *media.Source {
+	master := s.base.Plan.Source.Location
+	kept := commonEnd(master, s.location)
+	rest, isBelow := strings.CutPrefix(file.Location, master[:len(master)-kept])
+	if !isBelow || !media.IsListable(s.location) || !s.isGone(ctx, file.Source) {
+		return nil
+	}
+	there, err := s.Sources.Recognize(ctx, file.Source, s.location[:len(s.location)-kept]+rest, false)
+	if err != nil || there.Unknown {
+		return nil
+	}
+	return &there.Record
 }
 
 // wouldLoseSubtitles reports whether a file is another revision's master, whose sidecars are only where it still lies.

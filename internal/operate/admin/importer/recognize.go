@@ -5,7 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
+	"github.com/wick-cluster/wick/internal/encode"
 	"github.com/wick-cluster/wick/internal/encode/source"
 	"github.com/wick-cluster/wick/internal/encode/source/renew"
 	"github.com/wick-cluster/wick/internal/ledger"
@@ -20,7 +22,7 @@ func (r *Import) recognize(ctx context.Context, f *finding, newest *media.Title,
 	if err := r.compareMaster(ctx, f, newest); err != nil {
 		return newest, err
 	}
-	if live := files.Live; r.mayMeanLive(f, live) && !r.meansStaged(ctx, f, live) {
+	if live := files.Live; r.mayMeanLive(f, live) && !r.meansStaged(ctx, f, newest, live) {
 		asLive := *f
 		asLive.same, asLive.unverified, asLive.meansLive = nil, false, true
 		if err := r.compareMaster(ctx, &asLive, live); err != nil || asLive.same != nil {
@@ -66,15 +68,28 @@ func (r *Import) mayMeanLive(f *finding, live *media.Title) bool {
 
 // meansStaged reports whether a row that has the staged master's content is about that file, though the live master
 // may have the same. It is if it names the staged file, or a third place when only the staged file has left its own.
-func (r *Import) meansStaged(ctx context.Context, f *finding, live *media.Title) bool {
+// If both have or neither has, the place must have the staged subtitles, and be more like the staged one by those or by its path.
+func (r *Import) meansStaged(ctx context.Context, f *finding, staged, live *media.Title) bool {
 	switch {
 	case f.same == nil, f.location == live.Plan.Source.Location:
 		return false
 	case !f.seen.SameContent(live.Plan.Source), source.Redact(f.location) == source.Redact(f.seen.Location):
 		return true
 	}
-	return r.isGone(ctx, f.seen) && !r.isGone(ctx, live.Plan.Source)
+	if hasLeft := r.isGone(ctx, f.seen); hasLeft != r.isGone(ctx, live.Plan.Source) {
+		return hasLeft
+	}
+	if r.checkSidecars(ctx, staged, f.same) != nil {
+		return false
+	}
+	if likeness := commonNames(f.location, f.seen.Location) - commonNames(f.location, live.Plan.Source.Location); likeness != 0 {
+		return likeness > 0
+	}
+	return errors.Is(r.checkSidecars(ctx, staged, live.Plan.Source), encode.ErrSource)
 }
+
+// commonNames counts the whole names with which two paths both end.
+func commonNames(a, b string) int { return strings.Count(a[len(a)-commonEnd(a, b):], "/") }
 
 // compareMaster sets the finding's same, if the row's file has the content of a revision's master.
 func (r *Import) compareMaster(ctx context.Context, f *finding, revision *media.Title) error {
