@@ -42,3 +42,22 @@ func TestAnAddedTrackThatAnEarlierReleaseRemovedStaysOut(t *testing.T) {
 	result := s.must(api.Catalog{Replace: true}, sourceRow("a", "/library/a.mp4"))
 	known.Bug(t, "the dub is back", func(t require.TestingT) { require.Zero(t, result.Replaced, "the dub is back") })
 }
+
+func TestOldRevisionsShowWhichAddedTrackAnEarlierReleaseRemoved(t *testing.T) {
+	for _, file := range []string{"/library/a.de.wav", "/library/a.de.srt"} {
+		s := newShelf(t, map[string]string{"/library/a.mp4": "film"})
+		s.must(api.Catalog{}, sourceRow("a", "/library/a.mp4"))
+		third := media.Title{ID: "a~3", Plan: s.filesOf("a").Live.Plan} // which has no note of the removal
+		third.Plan.Salt, s.files[file] = "third", "words"
+		_, err := s.client.AddTrack(t.Context(), "a", api.NewTrack{Source: file, TrackLabels: api.TrackLabels{Language: new("de")}})
+		require.NoError(t, err)
+		s.mustCommit(t, ledger.Command{Titles: []media.Title{third}})
+		require.Zero(t, s.must(api.Catalog{Replace: true}, sourceRow("a", "/library/a.mp4")).Replaced, file)
+
+		s.files["/library/a.mp4"] = "regraded"
+		s.must(api.Catalog{Replace: true}, sourceRow("a", "/library/a.mp4"))
+		require.NoError(t, s.client.Delete(t.Context(), []string{"a~2"}))
+		s.must(api.Catalog{Replace: true}, sourceRow("a", "/library/a.mp4"))
+		require.Len(t, s.filesOf("a").Live.Plan.Listed, 1, file)
+	}
+}

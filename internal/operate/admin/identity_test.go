@@ -529,3 +529,24 @@ func (s *shelf) mergeBareDeletion(id media.TitleID) {
 	_, err := s.Commit(s.t.Context(), ledger.Command{Merge: &merge.State{Titles: []merge.Title{deleted}}})
 	require.NoError(s.t, err)
 }
+
+func TestAddingAnImportedFileThatHasChangedOrMovedReplacesItsTrack(t *testing.T) {
+	for _, name := range []string{"a.de.srt", "a.de.wav"} {
+		for place, content := range map[string]string{"/library/" + name: "corrected", "/elsewhere/" + name: "first"} {
+			s := newShelf(t, map[string]string{"/library/a.mp4": "film", "/library/" + name: "first"})
+			s.must(api.Catalog{}, sourceRow("a", "/library/a.mp4"))
+			_, err := s.client.SetTrack(t.Context(), "a", "de", api.TrackLabels{Name: new("Ours")})
+			require.NoError(t, err)
+			delete(s.files, "/library/"+name)
+			s.files[place] = content
+			_, err = s.client.AddTrack(t.Context(), "a", api.NewTrack{Source: place, TrackLabels: api.TrackLabels{Language: new("de")}})
+			require.NoError(t, err)
+
+			plan := s.filesOf("a").Live.Plan
+			require.Len(t, plan.Listed, 2, place)
+			file := plan.OfFile(plan.Listed[1].File).Source
+			assert.Equal(t, []string{"Ours", place, content}, []string{plan.Listed[1].Name, file.Location, string(file.Digest)})
+			assert.Zero(t, s.must(api.Catalog{Replace: true}, sourceRow("a", "/library/a.mp4")).Replaced, place)
+		}
+	}
+}

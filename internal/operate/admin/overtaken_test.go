@@ -272,6 +272,15 @@ func TestABareCreationOfATokenThatIsHeldUpUndoesNoRevocation(t *testing.T) {
 		f.mustSend(t, "POST /tokens/cms", "")
 		f.mustSend(t, "DELETE /tokens/cms", "")
 	}))
+	require.Equal(t, http.StatusConflict, f.send(t, "POST /tokens/cms", "").Code)
+	require.NotContains(t, f.send(t, "GET /tokens", "").Body.String(), "cms")
+	f.mustSend(t, "POST /tokens/cms", "")
+}
+
+func TestABareCreationOfATokenThatArrivesLateUndoesNoRevocation(t *testing.T) {
+	f := newFollower(t)
+	f.mustSend(t, "POST /tokens/cms", "") // the repeat of a request that is still in the network
+	f.mustSend(t, "DELETE /tokens/cms", "")
 	f.send(t, "POST /tokens/cms", "")
 	tokens := f.send(t, "GET /tokens", "").Body.String()
 	known.Bug(t, `should not contain "cms"`, func(t require.TestingT) { require.NotContains(t, tokens, "cms") })

@@ -267,15 +267,35 @@ func TestNewKeysClassARungByItsPicture(t *testing.T) {
 	assert.NotEqual(t, older.Tag, set.Tag)
 }
 
-func TestAnAccountThatDiffersOnlyInItsSecretIsNotTakenForTheSame(t *testing.T) {
-	f, trial, live := newFollower(t), new(cpixtest.Server), new(cpixtest.Server)
-	f.mustImport(t, twoTitles)
+// newVendor has two accounts. The secrets "trial" and "rotated" lead to one, and "live" to the other.
+func newVendor(t *testing.T) *httptest.Server {
+	trial, live := new(cpixtest.Server), new(cpixtest.Server)
 	vendor := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		account := map[string]*cpixtest.Server{"trial": trial, "rotated": trial, "live": live}[r.Header.Get("X-Api-Key")]
 		r.Header.Del("X-Api-Key")
 		account.ServeHTTP(w, r)
 	}))
-	defer vendor.Close()
+	t.Cleanup(vendor.Close)
+	return vendor
+}
+
+func TestAListingWithAnotherAccountForARenamedFileIsRefused(t *testing.T) {
+	s, vendor := newShelf(t, map[string]string{"/library/a.mp4": "film"}), newVendor(t)
+	as := func(secret string) api.Catalog {
+		return api.Catalog{Protect: &api.Protect{CPIX: &api.KeyServer{URL: vendor.URL, Headers: map[string]string{"X-Api-Key": secret}}}}
+	}
+	s.must(as("trial"), s.scan("/library/"))
+	s.rename("/a.", "/b.")
+	for range 2 { // before the title has moved, and after
+		_, err := s.try(as("live"), s.scan("/library/"))
+		requireRefusal(t, err, http.StatusConflict, "another account's")
+		s.must(as("rotated"), s.scan("/library/"))
+	}
+}
+
+func TestAnAccountThatDiffersOnlyInItsSecretIsNotTakenForTheSame(t *testing.T) {
+	f, vendor := newFollower(t), newVendor(t)
+	f.mustImport(t, twoTitles)
 	protectAs := func(secret string, newKeys bool) error {
 		server := &api.KeyServer{URL: vendor.URL, Headers: map[string]string{"X-Api-Key": secret}, NewKeys: newKeys}
 		return f.client.Protect(t.Context(), []string{"a"}, api.Protect{CPIX: server})

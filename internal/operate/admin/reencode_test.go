@@ -6,7 +6,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/wick-cluster/wick/internal/known"
 	"github.com/wick-cluster/wick/internal/operate/api"
 )
 
@@ -21,7 +20,7 @@ func TestTheRepeatOfAReencodeIsNotOvertakenByItsFirstAttempt(t *testing.T) {
 		}
 		require.Equal(t, http.StatusOK, reencode("one"))
 		repeat := reencode("one")
-		known.Bug(t, `actual\s*: 412`, func(t require.TestingT) { require.Equal(t, http.StatusOK, repeat) })
+		require.Equal(t, http.StatusOK, repeat)
 		require.Equal(t, http.StatusPreconditionFailed, reencode("another"))
 		require.Equal(t, 2, f.mustTitle(t, "film").Revision)
 	}

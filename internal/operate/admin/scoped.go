@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/operate/api"
 	"github.com/wick-cluster/wick/internal/operate/catalog"
@@ -144,9 +145,13 @@ func (h *tokenHandler) createToken(r *http.Request) (api.Token, error) {
 	if role == api.RoleWorker {
 		token = api.WorkerToken(token, h.Net.Authority())
 	}
+	arrived := h.Ledger.Applied()
 	result, err := h.decide(r.Context(), func(cmd *ledger.Command) error {
 		if h.restOnName(cmd, name) != "" {
 			return refusal(http.StatusConflict, "there is a token named %q already: revoke it first", name)
+		}
+		if err := h.refuseIfRevokedSince(arrived, name); err != nil && callerOf(r.Context()).place == 0 { // a place gets 412
+			return err
 		}
 		if !h.restOnRoom(cmd, tokenPrefix, maxNamedTokens, isNamedToken) {
 			return refusal(http.StatusConflict, "there are %d tokens already: revoke one first", maxNamedTokens)
@@ -161,6 +166,20 @@ func (h *tokenHandler) createToken(r *http.Request) (api.Token, error) {
 		return api.Token{}, errSecretLost
 	}
 	return api.Token{Token: token}, nil
+}
+
+// refuseIfRevokedSince keeps a creation that was held up from undoing a revocation which came meanwhile.
+func (h *tokenHandler) refuseIfRevokedSince(arrived member.LogIndex, name string) error {
+	for _, role := range api.Roles {
+		decided, err := h.Ledger.Switched(namedSetting(role, name))
+		if err != nil {
+			return err
+		}
+		if decided > arrived {
+			return refusal(http.StatusConflict, "a token named %q was revoked meanwhile: create it again if it is still wanted", name)
+		}
+	}
+	return nil
 }
 
 func (h *tokenHandler) revokeToken(r *http.Request) (api.NamedTokens, error) {

@@ -191,7 +191,7 @@ func (r *Import) decide(c *change, f *finding, titleState *ledger.TitleState) er
 	}
 	difference, err := f.difference(old)
 	switch {
-	case old != nil && err == nil && difference == "" && !r.Reencode && !f.leavesMasterBehind(old):
+	case old != nil && err == nil && difference == "" && !r.mustReencode(old) && !f.leavesMasterBehind(old):
 		noteValues()
 		r.update(c, f, old, &title, edit, overtaken, titleState.Current.ID)
 		return nil
@@ -237,6 +237,12 @@ func (r *Import) decide(c *change, f *finding, titleState *ledger.TitleState) er
 		c.Taken = append(c.Taken, api.Taken{ID: string(f.ID), Revision: next.Revision(), Tracks: Describe(&title), Notes: notes})
 	}
 	return nil
+}
+
+// mustReencode is false for a revision that an earlier attempt at the request has made.
+func (r *Import) mustReencode(revision *media.Title) bool {
+	isOwn := r.Salt != "" && revision.Plan.Salt == r.Salt
+	return r.Reencode && !isOwn
 }
 
 // sawSourceOf reports whether a revision has the master that the row was compared with, planned in the same way.

@@ -34,6 +34,8 @@ type finding struct {
 	notes []string
 	// added has a new probe of each file that an operator added to the title, if those are to be planned again.
 	added []media.Plan
+	// removed has the title's revise.UnnotedRemovals.
+	removed []string
 
 	// If the title had a source, these say whether the row's has the same content, and where it is.
 	comparedTo   media.TitleID
@@ -153,6 +155,7 @@ func (r *Import) look(ctx context.Context, f *finding) (err error) {
 	if err := r.lookAtFile(ctx, f); err != nil || f.passed == nil {
 		return err
 	}
+	f.passed.otherAccount = r.confirmAccount(ctx, f)
 	return r.compareWithOwner(ctx, f)
 }
 
@@ -195,6 +198,7 @@ func (r *Import) lookAtFile(ctx context.Context, f *finding) error {
 	if err := r.follow(ctx, f, old, files); err != nil {
 		return err
 	}
+	f.removed = revise.UnnotedRemovals(files.Revisions)
 	probesAgain := r.Reencode || f.redoesFiles(old)
 	if old != nil && probesAgain {
 		return r.probeAdded(ctx, f, old)
@@ -280,7 +284,7 @@ func (r *Import) compareSidecars(ctx context.Context, f *finding, old *media.Tit
 		f.same = nil
 		return nil
 	}
-	wanted := revise.Wanted(old, *f.plan)
+	wanted := revise.Wanted(f.withRemovals(old), *f.plan)
 	err := r.Sources.CheckSidecars(ctx, &media.Title{ID: old.ID, Plan: old.Plan.Relocated(f.same)}, &wanted)
 	if errors.Is(err, encode.ErrSource) {
 		return nil

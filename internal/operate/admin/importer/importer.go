@@ -92,6 +92,9 @@ type Request struct {
 	Reencode bool   // with Replace, the same media becomes a new revision too
 	DryRun   bool   // nothing goes in
 	Stage    bool   // like Replace, but viewers get no new revision until it is promoted
+	// Salt, if set, is that of each revision which a re-encode makes. All attempts at one request have the same, so a
+	// repeat knows the revisions of the first.
+	Salt string
 	// Defaults says that the import is no decision, as when a machine starts. See defaults.go.
 	Defaults bool
 	// Withdrawn, if set, withdraws or releases the titles in the same step.

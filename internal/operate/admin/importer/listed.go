@@ -28,6 +28,8 @@ type passedOver struct {
 	moves moves
 	// revises says that the row would give the owner a new revision, if it had the owner's id.
 	revises bool
+	// otherAccount says why the owner's keys are not known to be those of the import's account.
+	otherAccount error
 }
 
 // claimants gives the titles for whose sake a row is passed over. Before a probe, it knows only the file's place.

@@ -18,7 +18,7 @@ import (
 func (r *Import) planRevision(revision *media.Title, f *finding, old *media.Title) (notes []string, err error) {
 	revision.Plan = *f.plan
 	if old != nil && f.plan.Source != nil {
-		revision.Plan, notes, err = revise.Replace(old, *f.plan, f.evidence(old, r.Reencode))
+		revision.Plan, notes, err = revise.Replace(f.withRemovals(old), *f.plan, f.evidence(old, r.Reencode))
 		if err != nil {
 			return nil, err
 		}
@@ -26,7 +26,18 @@ func (r *Import) planRevision(revision *media.Title, f *finding, old *media.Titl
 	}
 	isUndeletion := old == nil && revision.ID.Revision() > 1 && r.Undelete
 	isReencode := old != nil && r.Reencode
-	return slices.Concat(f.notes, notes), revise.Name(revision, r.Ledger, isUndeletion || isReencode)
+	err = revise.Name(revision, r.Ledger, isUndeletion || isReencode)
+	if revision.Plan.Source != nil || isReencode { // a stand-in's salt names its tracks too
+		revision.Plan.Salt = cmp.Or(r.Salt, revision.Plan.Salt)
+	}
+	return slices.Concat(f.notes, notes), err
+}
+
+// withRemovals gives a revision that notes the removals which an earlier release did not.
+func (f *finding) withRemovals(revision *media.Title) *media.Title {
+	noted := *revision
+	noted.Plan.Unwanted = slices.Concat(revision.Plan.Unwanted, f.removed)
+	return &noted
 }
 
 // evidence says how the row's source, which was probed, compares with the title's.
@@ -41,7 +52,7 @@ func (f *finding) evidence(old *media.Title, reencode bool) revise.Evidence {
 
 // differenceOfTracks says why the row's source, which was probed, would not give the title just the tracks that it has.
 func (f *finding) differenceOfTracks(old *media.Title) (string, error) {
-	plan, _, err := revise.Replace(old, *f.plan, f.evidence(old, false))
+	plan, _, err := revise.Replace(f.withRemovals(old), *f.plan, f.evidence(old, false))
 	if err != nil || revise.Same(old, &plan) {
 		return "", err
 	}

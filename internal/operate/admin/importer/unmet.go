@@ -32,6 +32,8 @@ func (r *Import) checkUnmet(f *finding, state *ledger.TitleState) error {
 		return nil
 	case r.dropsRestriction(f, ownerState):
 		return fmt.Errorf("%q is a file of title %s: to withdraw that, or give it dates or keys, import a row with that id and its present source", file, id)
+	case f.passed.otherAccount != nil:
+		return fmt.Errorf("%q is a file of title %s, and %w, in a row with that id", file, id, f.passed.otherAccount)
 	case f.passed.revises:
 		return fmt.Errorf("%q is the file of title %s: to change its media, import a row with that id, with --replace or --stage", file, id)
 	case !r.Defaults && len(f.passed.moves) == 0 && f.dropsLabels(): // which are not worth leaving a title without its file
@@ -89,6 +91,16 @@ func (f *finding) dropsLabels() bool {
 	renames := f.HasName && !f.HasListedName() && f.Name != title.Name
 	reweighs := f.HasPopularity && f.Popularity != title.Popularity
 	return renames || reweighs
+}
+
+// confirmAccount asks the key server what getKeys would, if the row had the id of the file's title.
+func (r *Import) confirmAccount(ctx context.Context, f *finding) error {
+	owner := f.passed.owner
+	if r.Protect == nil || !slices.ContainsFunc(owner.Revisions, f.isMasterOf) || !r.HasKeys(r.Protect, owner.ID, owner.Revisions[0].Protection) {
+		return nil
+	}
+	_, err := r.KeysFor(ctx, r.Protect, []media.TitleID{owner.ID}, r.DryRun)
+	return err
 }
 
 // compareWithOwner finds what a row that is passed over would do to the media of the file's title, if it had that id.

@@ -98,6 +98,30 @@ func (l *list) oldUnwanted(e entry) string {
 	return fileName(&e.file.Source) + "#" + e.InRecipe().String()
 }
 
+// UnnotedRemovals gives items for Unwanted, from a title's revisions with the newest first. Releases up to cluster
+// version 6 made no note when an added track was removed, but the revision before the removal still lists it.
+func UnnotedRemovals(revisions []*media.Title) (items []string) {
+	for i := 1; i < len(revisions); i++ {
+		before, after := revisions[i], revisions[i-1]
+		isNext := after.ID.Revision() == before.ID.Revision()+1
+		if !isNext || len(after.Plan.Files) >= len(before.Plan.Files) || !sameDigest(before.Plan.Source, after.Plan.Source) {
+			continue
+		}
+		was := listOf(before)
+		for _, e := range was.tracks {
+			if !e.isAdded() || slices.ContainsFunc(after.Plan.Sources(), e.wasAddedFrom) {
+				continue
+			}
+			c := was.companion(e)
+			wasCorrected := listOf(after).foundAt(c.path)
+			if !wasCorrected && !slices.Contains(revisions[0].Plan.Unwanted, c.asUnwanted()) {
+				items = append(items, c.asUnwanted())
+			}
+		}
+	}
+	return items
+}
+
 // foundAt reports whether the list has a track that an import found at a path.
 func (l *list) foundAt(path string) bool {
 	return slices.ContainsFunc(l.tracks, func(e entry) bool { return !e.isAdded() && l.companion(e).path == path })

@@ -74,8 +74,12 @@ func Add(old *media.Title, probed *media.Plan, given Labels) (_ media.Plan, adde
 		stored := file.Source.Recipe
 		file.Source = *probed.Source
 		file.Source.Recipe = stored
-	case len(imported) > 0:
-		added = imported
+	case len(imported) > 0 && l.isUpToDate(imported, probed):
+		for _, e := range imported {
+			if given.fits(e) {
+				added = append(added, e.Rendition)
+			}
+		}
 	default:
 		var err error
 		added, err = plan.Attach(probed)
@@ -86,6 +90,7 @@ func Add(old *media.Title, probed *media.Plan, given Labels) (_ media.Plan, adde
 		for _, r := range added {
 			plan.Track(r).Default = false // a file's own word does not change what viewers get unasked
 		}
+		plan = supersede(&plan, imported, added)
 	}
 
 	// A file may hold several mixes or languages, or forced cues beside the rest. The labels are for its first track.
@@ -151,29 +156,6 @@ func Overwritten(title *media.Title, probed *media.Plan) (notes []string) {
 		}
 	}
 	return notes
-}
-
-// importedFrom gives the tracks that an import made of the probed file, which still lies beside the master.
-func (l *list) importedFrom(probed *media.Plan, given Labels) (tracks []media.Rendition) {
-	for _, e := range l.tracks {
-		isItsDub := e.file != nil && e.file.Source.Location == probed.Source.Location && e.file.Source.SameContent(probed.Source)
-		isFromIt := isItsDub || l.isSidecarAt(e, probed)
-		if isFromIt && given.keepsLanguage(&e.Track) {
-			tracks = append(tracks, e.Rendition)
-		}
-	}
-	return tracks
-}
-
-// isSidecarAt reports whether a track has the probed file's cues, from that place and at the same times.
-func (l *list) isSidecarAt(e entry, probed *media.Plan) bool {
-	found, err := recipe.Of(probed)
-	if err != nil || !l.isSidecar(e) {
-		return false
-	}
-	own := l.recipeOf(e).Subtitles[e.InRecipe().Number()]
-	hasItsCues := func(s recipe.Subtitles) bool { return s.Sum == own.Sum && s.Offset == own.Offset }
-	return source.Beside(l.base.Source.Location, own.Sidecar) == probed.Source.Location && slices.ContainsFunc(found.Subtitles, hasItsCues)
 }
 
 func (e entry) wasAddedFrom(file *media.Source) bool {
