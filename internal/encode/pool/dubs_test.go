@@ -7,6 +7,7 @@ import (
 	"regexp"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -119,4 +120,29 @@ func TestALoudnessThatADubCanNotMeetRefusesTheImport(t *testing.T) {
 	_, _, err := newEncoder(t).ProbeWith(t.Context(), film, options)
 	require.ErrorIs(t, err, encode.ErrSource)
 	assert.Regexp(t, `fr\.wav.*ask for`, err.Error())
+}
+
+func TestSilenceAtTheEndOfADubDoesNotMoveIt(t *testing.T) {
+	t.Parallel()
+	const sound, delayed = "sine=r=48000:d=", ",adelay=1000"
+	// The picture lasts for 4 s, after 1 s of the master's audio. Each dub is as long as that audio.
+	for name, c := range map[string]struct {
+		own, dub string
+		start    time.Duration
+	}{
+		"padded":                     {sound + "5", sound + "4,apad=whole_dur=5", time.Second},
+		"to audio that ends early":   {sound + "4.6", sound + "4,apad=whole_dur=4.6", time.Second},
+		"after a silent ending":      {sound + "3,apad=whole_dur=5", sound + "2,apad=whole_dur=5", time.Second},
+		"after an ending of its own": {sound + "2" + delayed + ",apad=whole_dur=5", sound + "3.5,apad=whole_dur=5", time.Second},
+		"as silent as the master":    {sound + "4,apad=whole_dur=5", sound + "4,apad=whole_dur=5", 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			e, master := newEncoder(t), filepath.Join(t.TempDir(), "a.mkv")
+			videotest.FFmpeg(t, "-itsoffset", "1", "-i", muteFilm(t, 4), "-f", "lavfi", "-i", c.own, "-c:v", "copy", "-c:a", "flac", master)
+			dub, _ := added(t, e, probe(t, e, master), videotest.Make(t, "dub.wav", "", c.dub))
+			first := slices.IndexFunc(hear(t, e, dub, 0)[0].Audio, func(sample float64) bool { return sample > 0.03 })
+			assert.InDelta(t, c.start.Seconds(), float64(first)/48_000, 0.02)
+		})
+	}
 }

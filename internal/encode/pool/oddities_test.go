@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -128,4 +129,40 @@ func TestALongMasterWithLateDamageIsNoRung(t *testing.T) {
 	plan := probeAllRungs(t, newEncoder(t), damagedLate(t, long))
 	isCopied := slices.ContainsFunc(plan.Rungs(), func(rung media.Track) bool { return rung.Copied })
 	known.Bug(t, "the damage is served", func(t require.TestingT) { assert.False(t, isCopied, "the damage is served") })
+}
+
+func TestAMasterWithADamagedKeyframeIsNoRung(t *testing.T) {
+	t.Parallel()
+	const bare = "-bsf:v filter_units=remove_types=6" // so that the first packet too is only a slice
+	e, sound := newEncoder(t), videotest.Make(t, "a.mp4", fixedGOPs+"-bf 0 "+bare, "testsrc2=size=320x180:rate=24:duration=12")
+	at := positions(t, sound)
+	const header = 5 // a unit's length and kind
+	for name, flip := range map[string]struct {
+		at   int
+		bits byte
+	}{
+		"the first is kept as a reference for ever": {at[0] + header + 1, 0x01},
+		"a later one is not of intra blocks":        {at[96] + header, 0x77},
+	} {
+		data := slices.Clone(contents(t, sound))
+		data[flip.at] ^= flip.bits
+		plan, notes := probePrepared(t, e, written(t, "a.mp4", data), recipe.Preparation{})
+		assert.Nil(t, plan.Track(media.RSource), name)
+		assert.Contains(t, notes, "it is damaged", name)
+	}
+}
+
+func TestTheWordLanguageSplitsNoMixOf5point1(t *testing.T) {
+	t.Parallel()
+	e := newEncoder(t)
+	for _, title := range []string{"Original Language ", "English Lang_", "Language "} {
+		titles := title + strings.Join(strings.Fields("1 2 3 4 5 6"), "|"+title)
+		assertTracks(t, e, probe(t, e, titled(t, 1, titles)), "LRBBLR 012345")
+	}
+}
+
+func TestLanguagesWithOneNumberAreToldApartByTheirOtherWords(t *testing.T) {
+	t.Parallel()
+	plan := probe(t, newEncoder(t), titled(t, 2, "Translation 1 French|Translation 1 German|Translation 1 Polish"))
+	assert.Len(t, labels(plan, media.Audio), 3)
 }

@@ -85,15 +85,18 @@ type sidecarTrack struct {
 	rendition media.Rendition
 	language  string
 	forced    bool
+	shifted   bool // its times do not count from the whole master's start
 	rules     recipe.Rules
 }
 
 // shiftsAlike reports whether the recipes of two tracks would find the same start in one file.
 func (t sidecarTrack) shiftsAlike(other sidecarTrack) bool {
-	if min(t.rules.Cues, recipe.WholeCues) == min(other.rules.Cues, recipe.WholeCues) { // no later one has changed that
+	if t.rules.Cues == other.rules.Cues {
 		return true
 	}
-	return t.rules.Cues >= recipe.ComposedCues && t.Sum == other.Sum && !t.forced
+	// Earlier recipes guessed no start for a forced file, though they followed one that was stated.
+	mayLackGuess := t.rules.Cues < recipe.WholeCues && t.forced && !t.shifted
+	return t.rules.Cues >= recipe.ComposedCues && t.Sum == other.Sum && !mayLackGuess
 }
 
 func (t sidecarTrack) sameFile(other sidecarTrack) bool {
@@ -108,7 +111,7 @@ func sidecarsOf(plan *media.Plan) (tracks []sidecarTrack) {
 	for _, listed := range plan.Tracks() {
 		if listed.File == 0 && r.FromSidecar(&listed) {
 			text := &r.Subtitles[listed.InRecipe().Number()]
-			tracks = append(tracks, sidecarTrack{text, listed.Rendition, listed.Language, listed.Forced, r.Rules()})
+			tracks = append(tracks, sidecarTrack{text, listed.Rendition, listed.Language, listed.Forced, text.Offset != r.Master.Skipped, r.Rules()})
 		}
 	}
 	return tracks

@@ -7,6 +7,7 @@ import (
 	"net/http/httputil"
 	"net/url"
 	"os"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -16,8 +17,10 @@ import (
 
 	"github.com/wick-cluster/wick/internal/bucket/buckettest"
 	"github.com/wick-cluster/wick/internal/encode"
+	"github.com/wick-cluster/wick/internal/encode/recipe"
 	"github.com/wick-cluster/wick/internal/encode/source"
 	"github.com/wick-cluster/wick/internal/encode/videotest"
+	"github.com/wick-cluster/wick/internal/media"
 )
 
 func TestABanOfATitlesSidecarMayPass(t *testing.T) {
@@ -84,4 +87,50 @@ func TestASidecarWhoseStartWasCorrectedHasChanged(t *testing.T) {
 	assert.NoError(t, e.CheckSidecars(t.Context(), title, probe(t, e, location)))
 	save("10:00:00:00")
 	assert.ErrorIs(t, e.CheckSidecars(t.Context(), title, probe(t, e, location)), encode.ErrSource)
+}
+
+// asRecipe gives a plan the version of an earlier recipe, which must have found the same in its files.
+func asRecipe(t *testing.T, plan *media.Plan, version int) *media.Plan {
+	r := recipeOf(t, plan)
+	r.Version = version
+	var err error
+	plan.Source.Recipe, err = r.Encode()
+	require.NoError(t, err)
+	builds, err := newEncoder(t).Builds(t.Context())
+	require.NoError(t, err)
+	plan.Build = builds[slices.IndexFunc(builds, func(build string) bool { return strings.HasPrefix(build, fmt.Sprintf("libav/%d/", version)) })]
+	return plan
+}
+
+func TestACorrectedStartIsNoticedUnderEveryRecipeThatReadsOne(t *testing.T) {
+	t.Parallel()
+	e := newEncoder(t)
+	for _, name := range []string{"/Film.en.ttml", "/Film.en.forced.ttml"} {
+		folder := filmWith(t)
+		location := folder + "/Film.mp4"
+		with := func(start string) *media.Plan {
+			text := `<tt xmlns:ttp="p" ttp:timeBase="smpte" ttp:frameRate="25"><head><metadata><documentStartOfProgramme>` + start +
+				`</documentStartOfProgramme></metadata></head><body><p begin="10:00:01:00" end="10:00:02:00">Hi</p></body></tt>`
+			require.NoError(t, os.WriteFile(folder+name, []byte(text), 0o600))
+			return probe(t, e, location)
+		}
+		for version := 5; version <= recipe.Version; version++ {
+			title := movedTo(asRecipe(t, with("09:59:55:00"), version), location)
+			assert.NoError(t, e.CheckSidecars(t.Context(), title, probe(t, e, location)), "%s in recipe %d", name, version)
+			assert.ErrorIs(t, e.CheckSidecars(t.Context(), title, with("10:00:00:00")), encode.ErrSource, "%s in recipe %d", name, version)
+		}
+	}
+}
+
+func TestAFileHasNotChangedBecauseANewerRecipeFindsAnotherStartInIt(t *testing.T) {
+	t.Parallel()
+	e, folder := newEncoder(t), filmWith(t)
+	location := folder + "/Film.mp4"
+	with := func(opening string) *media.Plan {
+		text := "<SAMI><BODY>" + opening + "<SYNC Start=3601000><P>Two<SYNC Start=3602000><P>&nbsp;"
+		require.NoError(t, os.WriteFile(folder+"/Film.en.smi", []byte(text), 0o600))
+		return probe(t, e, location)
+	}
+	title := movedTo(asRecipe(t, with(""), 7), location) // which passes over a tag that closes itself
+	assert.NoError(t, e.CheckSidecars(t.Context(), title, with("<SYNC Start=1000/><P>One")))
 }

@@ -61,8 +61,8 @@ const (
 	// WholeCues is as ComposedCues, but loses no text to brackets in SubViewer, a stray tag in TTML, or a shared row or
 	// a long-set mode in captions. It names each line with a bad time, and shifts a forced file as it does any other.
 	WholeCues
-	// PaintedCues is as WholeCues, but keeps the right of a row of captions whose left is painted later, and reads
-	// SAMI's <SYNC Start=5000/>.
+	// PaintedCues is as WholeCues, but draws captions itself, with their backspaces and all of a painted row. It
+	// reads SAMI's <SYNC Start=5000/>.
 	PaintedCues
 )
 

@@ -60,6 +60,8 @@ type Master struct {
 	// If the title is trimmed, these are the whole master's length, and how much of it lies before the title.
 	Length  time.Duration `cbor:"5,keyasint,omitempty"`
 	Skipped time.Duration `cbor:"6,keyasint,omitempty"`
+	// Sound is from the first audible sample of its main audio to the last, by the source's clock. Recipes up to 7 lack it.
+	Sound TimeRange `cbor:"80,keyasint,omitzero"`
 }
 
 // Run says that some cues show between two times, and where they lie in the file. A packet's place is the

@@ -29,6 +29,7 @@ type analysis struct {
 	metered bool // its channels may be pieces of a mix
 	meters  []meter
 	audible bool
+	sound   recipe.TimeRange // from its first audible sample to its last
 	// unusual says that a packet failed, or gave anything but a frame like those that wick serves.
 	unusual bool
 
@@ -212,8 +213,31 @@ func (a *analysis) keep(f *libav.Frame) {
 		a.twins.hear(f)
 	}
 	a.unusual = a.unusual || f.Channels() != 2 || f.SampleRate() != recipe.AudioRate || f.Samples() > recipe.AudioFrame
-	a.audible = a.audible || audible(f)
+	a.noteSound(f)
 	a.layout.length += duration(int64(f.Samples()), int64(f.SampleRate()))
+}
+
+func (a *analysis) noteSound(f *libav.Frame) {
+	first, end := audible(f)
+	a.audible = a.audible || end > 0
+	if end == 0 || a.until == libav.Never {
+		return
+	}
+	timeOf := func(sample int) time.Duration {
+		return a.until - duration(int64(f.Samples()-sample), int64(f.SampleRate()))
+	}
+	a.sound = spanning(a.sound, recipe.TimeRange{From: timeOf(first), To: timeOf(end)})
+}
+
+// spanning is the shortest range that holds two, either of which may be empty.
+func spanning(a, b recipe.TimeRange) recipe.TimeRange {
+	switch {
+	case a.From == a.To:
+		return b
+	case b.From == b.To:
+		return a
+	}
+	return recipe.TimeRange{From: min(a.From, b.From), To: max(a.To, b.To)}
 }
 
 // richest names the channels of the layout that has most to offer, of those that last.

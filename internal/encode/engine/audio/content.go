@@ -4,6 +4,7 @@ package audio
 
 import (
 	"math"
+	"slices"
 	"strings"
 
 	"github.com/wick-cluster/wick/internal/encode/engine/libav"
@@ -67,17 +68,24 @@ func measure(meters []meter, f *libav.Frame) []meter {
 	return meters
 }
 
-// audible reports whether a frame has anything but silence.
-func audible(f *libav.Frame) bool {
+// audible finds the first of a frame's samples that is not silence, and the end of the last. The end is 0 if all are.
+func audible(f *libav.Frame) (first, end int) {
 	const floor = 1e-4 // -80 dB
+	isSound := func(x float32) bool { return x > floor || x < -floor }
 	samples := make([]float32, f.Samples())
-	for c := range f.Channels() {
+	first = len(samples)
+	for c := 0; c < f.Channels() && end-first < len(samples); c++ {
 		f.Floats(c, samples)
-		if peakOf(samples) > floor {
-			return true
+		if i := slices.IndexFunc(samples[:first], isSound); i >= 0 {
+			first = i
+		}
+		for i := len(samples); i > end; i-- {
+			if isSound(samples[i-1]) {
+				end = i
+			}
 		}
 	}
-	return false
+	return first, end
 }
 
 // content judges a channel of which so many seconds were heard.

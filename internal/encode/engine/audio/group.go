@@ -289,14 +289,26 @@ func namesChannel(word string) bool {
 	return places.MatchString(word)
 }
 
-// countedLanguage is a name such as "Language B", whose letter or number counts languages, and not channels.
-var countedLanguage = regexp.MustCompile(`(?i)\b(language|lang|interpreter|translation)[ ._-]([a-z]|\d\d?)($|[ _-])`)
+// countedLanguage begins a title such as "Language B", whose letter or number counts languages. That of
+// "Original Language 2" counts channels.
+var countedLanguage = regexp.MustCompile(`(?i)^(?:language|lang|interpreter|translation)[ ._-](?:([a-z])|(\d\d?))(?:$|[ _-])`)
+
+// languageCount gives that letter or number, if there is one. Any name's channels may be numbered, so a number
+// is passed over in streams that sound like one mix.
+func languageCount(title string, soundsLikeOneMix bool) string {
+	found := countedLanguage.FindStringSubmatch(strings.ToLower(title))
+	if found == nil {
+		return ""
+	}
+	letter, number := found[1], found[2]
+	if soundsLikeOneMix {
+		return letter
+	}
+	return letter + number
+}
 
 // mixName gives a title's words, but for numbers and the names of channels.
 func mixName(title string) string {
-	if language := countedLanguage.FindString(title); language != "" {
-		return strings.ToLower(strings.TrimRight(language, " _-"))
-	}
 	title = label.Partial.ReplaceAllString(title, " aside ") // the letters of M&E are no numbers
 	words := strings.FieldsFunc(strings.ToLower(title), func(c rune) bool { return !unicode.IsLetter(c) })
 	return strings.Join(slices.DeleteFunc(words, namesChannel), " ")
@@ -304,10 +316,12 @@ func mixName(title string) string {
 
 // namesakes counts the first streams whose titles differ at most by numbers and the names of channels.
 func (m mix) namesakes() int {
+	six := m[:min(len(m), surroundChannels)]
+	is5point1 := len(six) == surroundChannels && len(six.contents()) == surroundChannels && six.sounds5point1(nil)
 	names := map[string]bool{}
 	for n, s := range m {
 		if s.title() != "" {
-			names[mixName(s.title())] = true
+			names[mixName(s.title())+languageCount(s.title(), is5point1)] = true
 		}
 		if len(names) > 1 {
 			return n

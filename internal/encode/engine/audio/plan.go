@@ -36,25 +36,31 @@ type stream struct {
 	titled        bool     // its title gave that name
 	stated        bool     // the catalogue's layout did
 	twins         twins
-	contents      []content // of each
-	levels        []level   // of each
-	offset, total int       // the first one's number in the whole stream, and how many that has
+	sound         recipe.TimeRange // from its first audible sample to its last
+	contents      []content        // of each
+	levels        []level          // of each
+	offset, total int              // the first one's number in the whole stream, and how many that has
 }
 
 // mix is the streams that make up what a viewer hears as one track.
 type mix []*stream
 
-// Plan lists a source's audio tracks, the default first, and says what it left out. The times are
-// those between which the default has audio.
+// Extent says when a source's default track has audio.
+type Extent struct {
+	Start, End time.Duration
+	Sound      recipe.TimeRange // without the silence at its ends
+}
+
+// Plan lists a source's audio tracks, the default first, and says what it left out.
 func Plan(scan *demux.Scan, analyser *Analyser, stated layout.Layout, advice Advice) (
-	recipes []recipe.Audio, tracks []media.Track, start, end time.Duration, notes []string, _ error,
+	recipes []recipe.Audio, tracks []media.Track, extent Extent, notes []string, _ error,
 ) {
 	if stated.Mute {
-		return nil, nil, 0, 0, nil, nil
+		return nil, nil, Extent{}, nil, nil
 	}
 	mixes, notes, err := findMixes(scan, analyser, stated, advice)
 	if err != nil || len(mixes) == 0 {
-		return nil, nil, 0, 0, notes, err
+		return nil, nil, Extent{}, notes, err
 	}
 	if !slices.ContainsFunc(mixes, mix.heard) {
 		notes = append(notes, "It plays with no sound: its audio holds only silence.")
@@ -82,7 +88,11 @@ func Plan(scan *demux.Scan, analyser *Analyser, stated layout.Layout, advice Adv
 			recipes, tracks = append(recipes, r), append(tracks, t)
 		}
 	}
-	return recipes, tracks, main[0].Start, main[0].End, notes, nil
+	extent = Extent{Start: main[0].Start, End: main[0].End}
+	for _, s := range main {
+		extent.Sound = spanning(extent.Sound, s.sound)
+	}
+	return recipes, tracks, extent, notes, nil
 }
 
 const holdsData = "it holds data, such as Dolby E or AC-3, in place of samples"
@@ -211,7 +221,7 @@ func (s *stream) learn(files *demux.Files, scan *demux.Scan, found *analysis) (g
 		return nil, encode.Fault("it does not decode")
 	}
 	s.names, s.contents, s.levels, s.feed.Primers = found.richest(), found.contents(), found.levels(), found.primers
-	s.total, s.twins = len(s.names), found.twins
+	s.total, s.twins, s.sound = len(s.names), found.twins, found.sound
 	if found.unusual {
 		s.AAC = demux.AAC{Unfit: true}
 	}

@@ -147,6 +147,10 @@ func (r *Decoder) Damaged() bool { return r.damageSigns.raised.Load() }
 // Broken reports whether damage is sure to show in a picture that it has given since its keyframe.
 func (r *Decoder) Broken() bool { return r.damageSigns.broken.Load() }
 
+// Complained reports whether libav has told of any error since the keyframe, even before the first picture. In a
+// stream that was entered at an IDR picture, the way in can't have caused one.
+func (r *Decoder) Complained() bool { return r.damageSigns.hurt.Load() }
+
 // Blank reports whether it has found zeros in place of pictures between two times.
 func (r *Decoder) Blank(from, to time.Duration) bool {
 	return slices.ContainsFunc(r.holes, func(h recipe.TimeRange) bool { return h.From < to && h.To > from })

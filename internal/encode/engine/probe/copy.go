@@ -150,7 +150,7 @@ func checkDecodes(scan *demux.Scan, plan *media.Plan, r *recipe.Recipe, f *film,
 		if _, _, _, err := pictures.At(window.To); err != nil {
 			return false, err
 		}
-		if pictures.Broken() {
+		if pictures.Broken() || pictures.Complained() {
 			return false, nil
 		}
 	}

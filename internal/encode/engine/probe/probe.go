@@ -53,7 +53,7 @@ func Plan(source demux.Source, sidecars []recipe.Sidecar, options recipe.Options
 	if err != nil {
 		return nil, nil, err
 	}
-	audioRecipes, audioTracks, audioStart, audioEnd, trackNotes, err := audio.Plan(scan, &analyser, stated, audio.ForMaster)
+	audioRecipes, audioTracks, heard, trackNotes, err := audio.Plan(scan, &analyser, stated, audio.ForMaster)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -61,11 +61,11 @@ func Plan(source demux.Source, sidecars []recipe.Sidecar, options recipe.Options
 	r.Origin = r.Video.First - r.Video.Lag
 	end := film.end - r.Video.Lag
 	if len(audioRecipes) > 0 {
-		if early := r.Origin - audioStart; early > overhang {
+		if early := r.Origin - heard.Start; early > overhang {
 			r.Origin -= plan.Time(uint32(film.frames(min(early, media.MaxLength))))
 		}
-		if audioEnd > end+overhang {
-			end = audioEnd
+		if heard.End > end+overhang {
+			end = heard.End
 		}
 	}
 	if length := end - r.Origin; length > media.MaxLength {
@@ -75,6 +75,7 @@ func Plan(source demux.Source, sidecars []recipe.Sidecar, options recipe.Options
 	lastFrame := film.frames(r.Video.Last - r.Video.Lag - r.Origin - plan.Time(1)*(every-1)/(2*every))
 	plan.Frames = uint32(max(lastFrame+1, film.frames(end-r.Origin)))
 	r.Master = subtitles.MasterOf(scan)
+	r.Master.Sound = heard.Sound
 	if err := trim(plan, r, film); err != nil {
 		return nil, nil, err
 	}

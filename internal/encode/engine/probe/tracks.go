@@ -73,34 +73,6 @@ func firstPicture(scan *demux.Scan, start time.Duration) time.Duration {
 	return own.Video.First - own.Video.Lag
 }
 
-// placeDub says when in a film's whole master a dub starts, and how long it should be. That is with the first picture,
-// unless it was timed to audio that leads the picture. In a file with no video, only its length shows that.
-func placeDub(film *media.Plan, length time.Duration, hasVideo bool) (start, wanted time.Duration) {
-	const sameLength = 200 * time.Millisecond
-	whole, lead := recipe.MasterLength(film), recipe.AudioLead(film)
-	if hasVideo || lead < time.Millisecond {
-		return lead, whole - lead
-	}
-	fromPicture := (length - (whole - lead)).Abs()
-	own := ownAudio(film)
-	for _, ownLength := range []time.Duration{own.To - own.From, whole} {
-		if (length - ownLength).Abs() < min(fromPicture, sameLength) {
-			return own.From, ownLength
-		}
-	}
-	return lead, whole - lead
-}
-
-// ownAudio is when a film's whole master plays its main audio. It is zero if the recipe does not say.
-func ownAudio(film *media.Plan) recipe.TimeRange {
-	r, err := recipe.Of(film)
-	if err != nil || len(r.AudioTracks) == 0 || r.AudioTracks[0].Feeds[0].End == 0 {
-		return recipe.TimeRange{}
-	}
-	feed, origin := r.AudioTracks[0].Feeds[0], r.Origin-r.Master.Skipped
-	return recipe.TimeRange{From: feed.Start - origin, To: feed.End - recipe.Slack - origin}
-}
-
 // planAudio fills in a plan's tracks and its recipe.
 func planAudio(source demux.Source, addition *wire.Addition, plan *media.Plan, r *recipe.Recipe) (notes []string, _ error) {
 	scan, origin, err := demux.ExamineAudio(source)
@@ -109,7 +81,7 @@ func planAudio(source demux.Source, addition *wire.Addition, plan *media.Plan, r
 	} else if err != nil {
 		return nil, err
 	}
-	audioTracks, tracks, _, end, notes, err := audio.Plan(scan, &audio.Analyser{}, layout.Layout{}, audio.ForDub)
+	audioTracks, tracks, heard, notes, err := audio.Plan(scan, &audio.Analyser{}, layout.Layout{}, audio.ForDub)
 	if err != nil {
 		return nil, err
 	}
@@ -122,8 +94,8 @@ func planAudio(source demux.Source, addition *wire.Addition, plan *media.Plan, r
 		}
 	}
 	origin = firstPicture(scan, origin)
-	length := end - origin
-	start, wanted := placeDub(addition.Film, length, scan.Video.Kind == libav.Video)
+	length := heard.End - origin
+	start, wanted := placeDub(addition.Film, length, since(origin, heard.Sound), scan.Video.Kind == libav.Video)
 	r.Container, r.AudioTracks, r.Origin = scan.Container, audioTracks, origin-start+masterOf(addition.Film).Skipped
 
 	lengths := fmt.Sprintf("lasts %s, and the film %s", length.Round(100*time.Millisecond), wanted.Round(100*time.Millisecond))

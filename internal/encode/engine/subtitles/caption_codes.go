@@ -56,7 +56,7 @@ func (d *captions) firstMode(pairs []pair) byte {
 
 // keepLateCommands makes a flip or a carriage return count, if it follows itself far too late to be a repeat.
 func keepLateCommands(pairs []pair) (kept []pair) {
-	const carriageReturn, late = 0x2d, time.Second / 2
+	const late = time.Second / 2
 	for i, p := range pairs {
 		actsAgain := p.command() == flip || p.command() == carriageReturn
 		if actsAgain && i > 0 && pairs[i-1].is(p.hi, p.lo) && p.at-pairs[i-1].at >= late {
@@ -78,6 +78,9 @@ type phrase struct {
 
 func (p pair) isPreamble() bool { return p.hi >= 0x10 && p.hi <= 0x17 && p.lo >= 0x40 }
 func (p pair) isTab() bool      { return p.hi == 0x17 && p.lo >= 0x21 && p.lo <= 0x23 }
+
+// codedRow is a preamble's number for its row. These are not in the order of the screen.
+func (p pair) codedRow() byte { return p.hi&7<<1 | p.lo>>5&1 }
 
 // columns is how far a pair moves the cursor. A preamble counts from the left edge.
 func (p pair) columns() int {
@@ -110,54 +113,6 @@ func shareRows(pairs []pair, mode byte) []pair {
 	}
 	joinPhrases(pairs[start:], mode == load)
 	return pairs
-}
-
-// repaintRows sends a whole row again, from the left, each time that a phrase is painted beside others. Those are on
-// the screen already, so they can't be put in order as hidden ones are.
-func repaintRows(pairs []pair, mode byte) (sent []pair) {
-	rows := map[byte][]phrase{}
-	for len(pairs) > 0 {
-		if p := pairs[0]; mode != paint || !p.isPreamble() {
-			if p.command() != 0 && p.command() != paint { // it may take text away
-				clear(rows)
-			}
-			sent, pairs, mode = append(sent, p), pairs[1:], cmp.Or(p.mode(), mode)
-			continue
-		}
-		end := slices.IndexFunc(pairs, func(p pair) bool { return p.command() != 0 })
-		if end < 0 {
-			end = len(pairs)
-		}
-		for _, f := range phrasesIn(pairs[:end]) {
-			sent = append(append(sent, f.moves...), f.text...)
-			if f.to == f.from {
-				continue
-			}
-			overwrites := func(old phrase) bool { return !old.isLeftOf(f) && !f.isLeftOf(old) }
-			rows[f.row] = append(slices.DeleteFunc(rows[f.row], overwrites), f)
-			sent = append(sent, wholeRow(rows[f.row], sent[len(sent)-1])...)
-		}
-		pairs = pairs[end:]
-	}
-	return sent
-}
-
-// wholeRow gives the codes that draw a row of several phrases, all at the time of one pair.
-func wholeRow(row []phrase, at pair) []pair {
-	const mostCodes = 128 // four for each column
-	slices.SortFunc(row, func(a, b phrase) int { return a.from - b.from })
-	var codes []pair
-	for _, f := range row {
-		if len(row) == 1 || len(codes)+len(f.moves)+len(f.text) > mostCodes {
-			return nil
-		}
-		codes = append(append(codes, f.moves...), f.text...)
-	}
-	for i, code := range codes {
-		at.hi, at.lo = code.hi, code.lo
-		codes[i] = at
-	}
-	return codes
 }
 
 // joinPhrases puts a space in the place of each move to the right within a row. A caption that is still hidden
@@ -213,7 +168,7 @@ func phrasesIn(pairs []pair) (phrases []phrase) {
 	for i, p := range pairs {
 		isRepeat := i > 0 && p.hi < 0x20 && pairs[i-1].is(p.hi, p.lo)
 		if p.isPreamble() && !isRepeat {
-			phrases = append(phrases, phrase{row: p.hi&7<<1 | p.lo>>5&1})
+			phrases = append(phrases, phrase{row: p.codedRow()})
 		}
 		f := &phrases[len(phrases)-1]
 		if !isRepeat {

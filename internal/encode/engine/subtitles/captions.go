@@ -18,9 +18,9 @@ import (
 	"github.com/wick-cluster/wick/internal/encode/recipe"
 )
 
-// CEA-608 is a stream of commands that draw on a screen, two bytes at a time. FFmpeg follows them. This file
-// parts the four channels for it, makes a cue of each state of the screen, and notes from which command on
-// a decoder must have listened to come to that state.
+// CEA-608 is a stream of commands that draw on a screen, two bytes at a time. A captionScreen follows them,
+// or FFmpeg does for older recipes. This file parts the four channels, makes a cue of each state of the screen,
+// and notes from which command on a decoder must have listened to come to that state.
 
 const (
 	// glance is the least time that a state of the screen is worth. Live captions come letter by letter.
@@ -34,6 +34,8 @@ const (
 // The commands, which follow a first byte of 0x14 or 0x15.
 const (
 	load, rollUp2, rollUp4, paint, textRestart, textResume, erase, flip = 0x20, 0x25, 0x27, 0x29, 0x2a, 0x2b, 0x2c, 0x2f
+
+	backspace, deleteToEnd, carriageReturn, eraseHidden = 0x21, 0x24, 0x2d, 0x2e
 )
 
 type pair struct {
@@ -62,7 +64,7 @@ type captions struct {
 	repeatWithin time.Duration
 	others       bool // there are captions of another kind
 	whole        bool // it follows recipe.WholeCues
-	repaints     bool // and recipe.PaintedCues
+	ownScreen    bool // and recipe.PaintedCues
 	modes        []recipe.CaptionMode
 }
 
@@ -165,14 +167,16 @@ func repeatWindow(frameRate float64) time.Duration {
 	return time.Duration(frames * float64(time.Second) / min(max(frameRate, 1), 30))
 }
 
-// keepMeantSigns makes a sign such as ♪ show as often as it is meant to. A code may be sent twice for safety, so
-// a decoder ignores one repeat, in the very next frame. FFmpeg ignores any number, however late.
-func keepMeantSigns(pairs []pair, within time.Duration) (kept []pair) {
+// keepMeantSigns makes a sign such as ♪, or a backspace, count as often as it is meant to. A code may be sent twice
+// for safety, so a decoder ignores one repeat, in the very next frame. FFmpeg ignores any number, however late.
+func (d *captions) keepMeantSigns(pairs []pair) (kept []pair) {
 	wasRepeat := false
 	for i, p := range pairs {
 		isSign := p.hi == 0x11 && p.lo >= 0x30 && p.lo <= 0x3f
-		followsItself := isSign && i > 0 && p.hi == pairs[i-1].hi && p.lo == pairs[i-1].lo
-		isRepeat := followsItself && !wasRepeat && !p.afterPadding && p.at-pairs[i-1].at <= within
+		isBackspace := d.ownScreen && p.command() == backspace
+		mayRecur := isSign || isBackspace
+		followsItself := mayRecur && i > 0 && pairs[i-1].is(p.hi, p.lo)
+		isRepeat := followsItself && !wasRepeat && !p.afterPadding && p.at-pairs[i-1].at <= d.repeatWithin
 		if followsItself && !isRepeat {
 			idle := p
 			idle.hi, idle.lo = idleHi, idleLo
@@ -193,15 +197,18 @@ type screen struct {
 func (d *captions) cues(part string, _ bool, take func(found)) error {
 	pairs := d.channel(part)
 	if d.repeatWithin > 0 {
-		pairs = keepMeantSigns(pairs, d.repeatWithin)
+		pairs = d.keepMeantSigns(pairs)
 	}
-	if d.repaints {
-		pairs = repaintRows(pairs, d.firstMode(pairs))
+	mode, draw := d.firstMode(pairs), drawWithFFmpeg
+	if d.ownScreen {
+		draw = drawOnOwnScreen
+	} else if d.whole {
+		pairs = shareRows(pairs, mode)
 	}
 	if d.whole {
-		pairs = keepLateCommands(shareRows(pairs, d.firstMode(pairs)))
+		pairs = keepLateCommands(pairs)
 	}
-	screens, err := draw(pairs, d.firstMode(pairs))
+	screens, err := draw(pairs, mode)
 	for i, s := range screens {
 		s.End = s.Start + timeout
 		last := s.last
@@ -222,14 +229,22 @@ func (d *captions) cues(part string, _ bool, take func(found)) error {
 	return err
 }
 
-// draw gives the last state of the screen in each glance.
-func draw(pairs []pair, mode byte) (screens []screen, _ error) {
+func drawOnOwnScreen(pairs []pair, mode byte) ([]screen, error) {
+	return screensOf(pairs, mode, newCaptionScreen().send), nil
+}
+
+func drawWithFFmpeg(pairs []pair, mode byte) ([]screen, error) {
 	decoder, err := libav.NewTextDecoder(closedCaptions, libav.Options{"real_time": "1", "real_time_latency_msec": "0", "data_field": "first"})
 	if err != nil {
 		return nil, err
 	}
 	defer decoder.Close()
 	send := func(hi, lo byte) (string, bool) { return decoder.Decode([]byte{0xfc, withParity(hi), withParity(lo)}) }
+	return screensOf(pairs, mode, send), nil
+}
+
+// screensOf sends pairs to a decoder, and gives the last state of the screen in each glance.
+func screensOf(pairs []pair, mode byte, send func(hi, lo byte) (event string, changed bool)) (screens []screen) {
 	send(0x14, mode) // FFmpeg starts in roll-up, where what is loaded would show at once
 	send(idleHi, idleLo)
 
@@ -268,7 +283,7 @@ func draw(pairs []pair, mode byte) (screens []screen, _ error) {
 			screens[len(screens)-1].last = i
 		}
 	}
-	return screens, nil
+	return screens
 }
 
 // captionOf reads FFmpeg's event, which has the place of each row, and spaces that indent it.
@@ -294,7 +309,7 @@ func SelfTest(w io.Writer) error {
 	for i := range len(sent) / 2 {
 		pairs = append(pairs, pair{at: time.Duration(i) * glance, hi: sent[2*i], lo: sent[2*i+1]})
 	}
-	screens, err := draw(pairs, load)
+	screens, err := drawWithFFmpeg(pairs, load)
 	for _, s := range screens {
 		fmt.Fprintf(w, "%d %q %q\n", s.Start, s.Settings, s.Payload)
 	}

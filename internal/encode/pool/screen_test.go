@@ -1,0 +1,61 @@
+package pool_test
+
+import (
+	"fmt"
+	"math/bits"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+// sccCodes has the names that sccLine knows. The last three move to a column of the lowest row.
+var sccCodes = map[string]string{
+	"load": "9420", "back": "94a1", "cut": "94a4", "roll": "9425", "paint": "9429", "erase": "942c", "return": "94ad", "flip": "942f",
+	"{": "2080 1329", "}": "2080 132a", "tab": "97a2", "above": "94d0", "at0": "9470", "at4": "94f2", "at20": "947a",
+}
+
+// sccLine sends codes, each twice, and any other word as text, in which _ is a space.
+func sccLine(words string) (line string) {
+	for word := range strings.FieldsSeq(words) {
+		if code, ok := sccCodes[word]; ok {
+			line += " " + code + " " + code[len(code)-4:]
+			continue
+		}
+		for i, b := range []byte(strings.ReplaceAll(word, "_", " ") + "\x00"[:len(word)%2]) {
+			line += fmt.Sprintf("%s%02x", " "[i%2:], b|byte(1-bits.OnesCount8(b)%2)<<7)
+		}
+	}
+	return line
+}
+
+func TestCaptionsEndAsATelevisionShowsThem(t *testing.T) {
+	t.Parallel()
+	e := newEncoder(t)
+	film := probe(t, e, beside(t, nil))
+	for sent, want := range map[string]string{
+		"paint at20 No. at0 Ye paint s.":                   "Yes. No.",
+		"paint at0 One at20 Three at4 Tw paint o":          "One Two Three",
+		"paint at20 No. above Well at0 Ye paint s.":        "Well\nYes. No.",
+		"paint at0 Ye paint s. at20 No.":                   "Yes. No.",
+		"paint at0 The_cat_sat at4 dog":                    "The dog sat",
+		"paint at0 The_cat_sat at4 tab r":                  "The car sat",
+		"paint at0 The_cat_sat at4 cut end":                "The end",
+		"paint at0 The_cat_sat erase at0 Go":               "Go",
+		"paint at20 No. at0 Yep back s.":                   "Yes. No.",
+		"roll return at0 Helpp back back lo":               "Hello",
+		"roll return at0 One return Two return Three back": "Two\nThre",
+		"roll return at0 The_cat_sat at0 Go":               "Go",
+		"load at0 Yep back s. at20 No. flip":               "Yes. No.",
+		"load at0 { Sigh } flip":                           "{Sigh}",
+		"load at0 Hello at0 tab Go flip":                   "Go",
+		// Many files never erase the hidden memory.
+		"load at0 The_cat_sat flip load at0 Two flip load at0 Go flip": "Go",
+	} {
+		plan, _, err := e.ProbeTracks(t.Context(), film, written(t, "a.scc", []byte(sccHeader+"00:00:01;00"+sccLine(sent))))
+		require.NoError(t, err, sent)
+		_, shown, _ := strings.Cut(cues(t, e, &plan, 0)[1], "\n")
+		assert.Equal(t, want, strings.TrimSpace(shown), sent)
+	}
+}
