@@ -127,6 +127,7 @@ func (h *backupHandler) mergeBackup(ctx context.Context, b *backup.Backup) (_ ap
 		}
 	}
 	source := merging{Source: restore.Source, unrecorded: restore.Trusted && restore.Unstamped, stale: true}
+	source.beforeRecovery = b.AwaitsRestore(h.Consensus.History())
 	if err := h.merger.merge(ctx, source, plan, result); err != nil {
 		return *result, err
 	}

@@ -92,7 +92,8 @@ func (m *merger) mergeDisk(ctx context.Context, file *decisions.File) error {
 			if err := m.addSuccessions(ctx, parseSuccessions(file.Successions())); err != nil {
 				return err
 			}
-			return m.mergeFile(ctx, merging{Source: source, unrecorded: old})
+			before := file.Precedes(m.Consensus.History())
+			return m.mergeFile(ctx, merging{Source: source, unrecorded: old, beforeRecovery: before, stale: before && !source.Awaited})
 		})
 		if errors.Is(err, errLookAgain) {
 			continue
@@ -127,9 +128,9 @@ func (m *merger) mergeFile(ctx context.Context, file merging) error {
 	if err := m.merge(ctx, file, plan, &result); err != nil {
 		return err
 	}
-	if plan.ChangesTitles() || result.Revoked != nil || result.NewToken || result.NewKeys {
+	if plan.ChangesTitles() || result.Revoked != nil || result.LostTokens != nil || result.NewToken || result.NewKeys {
 		m.Log.Warn("merged what this disk remembers and the ledger lacked", "restricted", result.Restricted, "deleted", plan.Tombstones,
-			"revoked", result.Revoked, "new_token", result.NewToken, "new_keys", result.NewKeys)
+			"revoked", result.Revoked, "lost_tokens", result.LostTokens, "new_token", result.NewToken, "new_keys", result.NewKeys)
 	}
 	return nil
 }

@@ -24,7 +24,10 @@ type merging struct {
 	// unrecorded says that the source revoked named tokens by leaving them out, as releases up to 0.4 did.
 	unrecorded bool
 	// stale says that a named token may have been revoked after the source was made, as is true of any backup.
+	// It is also true of a disk that returns after a recovery has ended, since nobody could revoke its tokens meanwhile.
 	stale bool
+	// beforeRecovery says that the source is from before the cluster's last recovery.
+	beforeRecovery bool
 }
 
 // merger brings into the ledger the decisions that only a backup or a node's disk remembers.
@@ -72,6 +75,7 @@ func (m *merger) mergeCredentials(cmd *ledger.Command, source merging, order *me
 	}
 	news := merge.Credentials{}
 	var keys []ledger.Setting
+	source.Credentials = m.withoutRemadeTokens(source, own, order)
 	incoming := source.credentials(own, order)
 	for _, name := range slices.Sorted(maps.Keys(incoming)) {
 		joined := own[name].Join(incoming[name], order)
@@ -88,6 +92,27 @@ func (m *merger) mergeCredentials(cmd *ledger.Command, source merging, order *me
 	rotations, err := m.mergeKeys(keys)
 	cmd.Settings, result.NewKeys = append(cmd.Settings, rotations...), len(rotations) > 0
 	return news, err
+}
+
+// withoutRemadeTokens leaves out what a source says of the names that have been given a token since the recovery.
+// It never saw that token, so it can't have meant to revoke it.
+func (m *merger) withoutRemadeTokens(source merging, own merge.Credentials, order *merge.Order) merge.Credentials {
+	if !source.beforeRecovery || m.Remains == nil {
+		return source.Credentials
+	}
+	kept, seen, fork := maps.Clone(source.Credentials), order.Past(source.Heads...), member.LogIndex(m.Remains().Fork)
+	for name, value := range own {
+		_, _, isNamed := parseNamedSetting(name)
+		if !isNamed || len(value) != 1 || value.Has("") {
+			continue
+		}
+		made := value[0].Stamp
+		reached, _ := m.Ledger.Reached(made) // zero for another log's decision
+		if reached == made.Index && made.Index > fork && !seen.Covers(made) {
+			delete(kept, name)
+		}
+	}
+	return kept
 }
 
 // withoutStaleToken revokes a named token that only a stale source has.

@@ -254,6 +254,14 @@ func (f *File) Revoked() (ids []string) {
 // Leases is the record that the file had when the node started, or nil.
 func (f *File) Leases() *readlease.Record { return f.awaited.leases }
 
+// Precedes reports whether a history began with a recovery, and the file may be from before that ended.
+func (f *File) Precedes(h member.History) bool {
+	if f.awaited.leases != nil && f.awaited.leases.Reopened == h {
+		return false
+	}
+	return h.Recovered()
+}
+
 // Successions is the setting that the file had when the node started, or nil.
 func (f *File) Successions() []byte { return f.awaited.successions }
 
