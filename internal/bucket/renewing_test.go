@@ -49,8 +49,8 @@ func TestValidKeysOutlastAnOutageOfTheirService(t *testing.T) {
 				}
 				require.InDelta(t, 6, refused.Load(), 4, "requests in 10 s")
 
+				time.Sleep(time.Minute) // so that no request began during the outage and ends after it
 				down.Store(false)
-				time.Sleep(time.Minute)
 				requireKey("KEY1")
 				requireKey("KEY2")
 

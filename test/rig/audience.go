@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"syscall"
@@ -92,6 +93,9 @@ func (a *Audience) Stop() *record.Record {
 	return rec
 }
 
+// firstBreach finds each broken promise in a verdict, with its first example.
+var firstBreach = regexp.MustCompile(`P\d BROKEN.*\n.*`)
+
 // Judge lets the viewers play on for a while, stops them, and requires that "wick check" finds
 // every promise kept, in their record and in the cluster as it is now. The flags go to "wick check".
 func (a *Audience) Judge(flags ...string) *record.Record {
@@ -113,8 +117,9 @@ func (a *Audience) Judge(flags ...string) *record.Record {
 			c.t.Logf("%s a slow start: %+v", began.Add(s.Began.Duration()).Format(time.StampMilli), s)
 		}
 	}
-	verdict, _ := Run(c.t, Binary(c.t), slices.Concat([]string{"check", a.record, "--no-refusals"}, flags, c.address())...)
+	verdict, complaint, err := run(Binary(c.t), slices.Concat([]string{"check", a.record, "--no-refusals"}, flags, c.address())...)
 	c.t.Logf("wick check:\n%s", verdict)
+	require.NoError(c.t, err, "%q %s", firstBreach.FindAllString(verdict, -1), complaint)
 	// An undecided start may have been late, so a run of them proves nothing.
 	var undecided int
 	if _, count, found := strings.Cut(verdict, "P3 UNDECIDED "); found {

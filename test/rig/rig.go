@@ -103,14 +103,22 @@ func Command(program string, args ...string) *exec.Cmd { return harness.Command(
 // Run runs a program that must succeed, and returns its standard output and standard error.
 func Run(t testing.TB, program string, args ...string) (stdout, stderr string) {
 	t.Helper()
+	stdout, stderr, err := run(program, args...)
+	require.NoError(t, err, "%s %q\n%s%s", program, args, stdout, stderr)
+	return stdout, stderr
+}
+
+func run(program string, args ...string) (stdout, stderr string, err error) {
 	var out, errs bytes.Buffer
 	cmd := Command(program, args...)
 	cmd.Stdout, cmd.Stderr = &out, &errs
-	require.NoError(t, cmd.Start())
+	if err := cmd.Start(); err != nil {
+		return "", "", err
+	}
 	// A test that hung here would leave its cluster to fill the machine's memory.
 	defer time.AfterFunc(3*Patience, func() { _ = cmd.Process.Kill() }).Stop()
-	require.NoError(t, cmd.Wait(), "%s %q\n%s%s", program, args, &out, &errs)
-	return out.String(), errs.String()
+	err = cmd.Wait()
+	return out.String(), errs.String(), err
 }
 
 // Await polls until a condition holds, on the test's own goroutine.

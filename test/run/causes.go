@@ -27,7 +27,7 @@ func causes(output string) (lines []string) {
 		if !slices.Contains(seen, places) {
 			seen = append(seen, places)
 			_, subtest, _ := strings.Cut(match[3], "/")
-			lines = append(lines, oneLine(fmt.Sprintf("%s %s: %.200s %.200s", subtest, places, oneLine(match[2]), oneLine(match[4]))))
+			lines = append(lines, oneLine(fmt.Sprintf("%s %s: %.200s %.400s", subtest, places, oneLine(match[2]), oneLine(match[4]))))
 		}
 	}
 	rest := crash.FindAllString(output, -1)
