@@ -8,6 +8,8 @@ import (
 	"strings"
 
 	"github.com/minio/minio-go/v7"
+
+	"github.com/wick-cluster/wick/internal/outbound"
 )
 
 // locator tells a client in which region a bucket is. That is the one that the node was given, unless the
@@ -21,15 +23,17 @@ type locator struct {
 
 // inRegion gives a client that looks for each bucket in one region first.
 func inRegion(host string, options minio.Options, region string) (*minio.Client, error) {
-	if region == "" {
-		return minio.New(host, &options)
-	}
 	transport, err := minio.DefaultTransport(options.Secure)
 	if err != nil {
 		return nil, err
 	}
+	transport.DialContext = outbound.Dial
+	options.Transport = transport
+	if region == "" {
+		return minio.New(host, &options)
+	}
 	fixed := options
-	fixed.Region, fixed.MaxRetries, fixed.Transport = region, 1, transport
+	fixed.Region, fixed.MaxRetries = region, 1
 	client, err := minio.New(host, &fixed)
 	if err != nil {
 		return nil, err

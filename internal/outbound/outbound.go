@@ -8,12 +8,16 @@ package outbound
 import (
 	"context"
 	"errors"
+	"net"
 	"net/http"
 	"time"
 )
 
-// pingAfter is how long a connection of HTTP/2 may be silent before it gets a ping, and again before it is closed.
-const pingAfter = 5 * time.Second
+const (
+	// pingAfter is how long a connection of HTTP/2 may be silent before it gets a ping, and again before it is closed.
+	pingAfter   = 5 * time.Second
+	dialTimeout = 30 * time.Second
+)
 
 // Transport is an http.Transport that leaves dead connections.
 type Transport struct{ *http.Transport }
@@ -24,8 +28,20 @@ var Shared = New()
 // New gives a transport with Go's defaults, which the caller may change before its first use.
 func New() Transport {
 	transport := http.DefaultTransport.(*http.Transport).Clone()
+	transport.DialContext = Dial
 	transport.HTTP2 = &http.HTTP2Config{SendPingTimeout: pingAfter, PingTimeout: pingAfter}
 	return Transport{transport}
+}
+
+// Dial opens a connection that discards its unsent bytes when it closes. Otherwise the kernel goes on sending a request
+// that was given up, for minutes, and it may arrive after a later one.
+func Dial(ctx context.Context, network, address string) (net.Conn, error) {
+	dialer := net.Dialer{Timeout: dialTimeout}
+	conn, err := dialer.DialContext(ctx, network, address)
+	if tcp, ok := conn.(*net.TCPConn); ok {
+		_ = tcp.SetLinger(0) // it fails only if the connection has, which its first use shows
+	}
+	return conn, err
 }
 
 // RoundTrip drops the idle connections when a request times out, since they may be as dead as its own.

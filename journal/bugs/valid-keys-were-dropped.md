@@ -6,3 +6,5 @@
 - **Fix:** Keys are given until they expire, and are renewed in the background, at most once a second. The archive keeps only a success.
 - **Test:** `TestValidKeysOutlastAnOutageOfTheirService`, `TestKeysThatComeLateReachTheArchive`.
 - **Cost:** None.
+
+The first test then failed one run in five, and in CI. It ended the outage while a renewal could be between its two requests, so that renewal brought keys a step early. It now lets that renewal end first, and passed 200 times of 200 on busy cores.
