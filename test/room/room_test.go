@@ -121,8 +121,8 @@ func TestOneMoreMachineIsEnoughForAFullCluster(t *testing.T) {
 	c := rig.Up(t, rig.Options{})
 	disks := c.MountDisksOf("1G")
 	saved := rig.Saved{}
-	for range 6 {
-		keys := c.NewTitles(20)
+	// Six starts take all 48 slots. More would wait in line, and could rightly be refused.
+	for keys := range slices.Chunk(c.NewTitles(120), 6) {
 		for i, reply := range rig.BeginAll(keys, c.Nodes...) {
 			saved[keys[i]] = (<-reply).Whole(t)
 		}
