@@ -9,7 +9,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/wick-cluster/wick/internal/known"
 	"github.com/wick-cluster/wick/test/rig"
 )
 
@@ -33,5 +32,5 @@ func TestAWarmStartAfterAPowerCutIsAnsweredInASecond(t *testing.T) {
 		slowest = max(slowest, reply.Took)
 		s.Coordinator(majority...)
 	}
-	known.Excess(t, slowest, rig.WarmLimit, rig.ColdLimit)
+	require.LessOrEqual(t, slowest, rig.WarmLimit)
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/wick-cluster/wick/internal/cluster/peer/peertest"
 	"github.com/wick-cluster/wick/internal/dispatch/wire"
 	"github.com/wick-cluster/wick/internal/encode"
+	"github.com/wick-cluster/wick/internal/known"
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/media"
 )
@@ -26,6 +27,13 @@ func (l trapped) Saved(first media.Key, count uint32) ([]bool, error) {
 		panic("trapped")
 	}
 	return l.Ledger.Saved(first, count)
+}
+
+func (l trapped) Record(key media.Key) (ledger.Record, bool, error) {
+	if key.Title == "trap" {
+		panic("trapped")
+	}
+	return l.Ledger.Record(key)
 }
 
 // resigning is a log that takes nothing, and whose leader can resign.
@@ -80,4 +88,11 @@ func TestACoordinatorWhoseQueuePanicsResigns(t *testing.T) {
 	term.post(func(time.Time) { panic("trapped") })
 	term.run()
 	require.Error(t, term.ctx.Err())
+}
+
+func TestARequestForATitleThatMakesTheLedgerPanicEndsNoCoordinator(t *testing.T) {
+	term := trappedTerm(t, func(encode.Part) encode.Cost { return encode.Cost{} })
+	ask := wire.Ask{Key: media.Key{Title: "trap"}, Need: wire.Segment, Start: wire.Starts}
+	message := unreadDemand{arrived: time.Now(), from: 2, demand: &wire.Demand{Requests: []wire.Request{{Viewer: 7, Ask: ask}}}}
+	known.Bug(t, "trapped", func(t require.TestingT) { require.NotPanics(t, func() { term.readDemand(message) }) })
 }

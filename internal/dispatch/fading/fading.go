@@ -2,6 +2,8 @@
 package fading
 
 import (
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/wick-cluster/wick/internal/media"
@@ -36,6 +38,18 @@ func (m *Map[K, V]) Put(now time.Time, key K, value V) {
 func (m *Map[K, V]) Delete(key K) {
 	delete(m.recent, key)
 	delete(m.older, key)
+}
+
+// Keys lists each key once, in no order.
+func (m *Map[K, V]) Keys(now time.Time) []K {
+	m.turn(now)
+	keys := slices.Collect(maps.Keys(m.recent))
+	for key := range m.older {
+		if _, listed := m.recent[key]; !listed {
+			keys = append(keys, key)
+		}
+	}
+	return keys
 }
 
 func (m *Map[K, V]) turn(now time.Time) {

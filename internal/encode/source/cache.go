@@ -6,6 +6,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/hashicorp/golang-lru/v2/simplelru"
+	"github.com/wick-cluster/wick/internal/contain"
 )
 
 // block is one block of a file as its store gave it. Nobody has checked yet that it is the title's.
@@ -59,7 +60,7 @@ func (c *cache) start(key blockKey, read func() (piece, error)) *block {
 	c.reading[key] = b
 	go func() {
 		defer close(b.done)
-		b.piece, b.err = read()
+		b.piece, b.err = contain.Get(read)
 		c.mu.Lock()
 		defer c.mu.Unlock()
 		delete(c.reading, key)

@@ -5,6 +5,8 @@ import (
 	"strings"
 	"sync"
 	"time"
+
+	"github.com/wick-cluster/wick/internal/contain"
 )
 
 // A call into a mount that hangs keeps its thread, and nothing can end it. These limits bound such
@@ -42,7 +44,7 @@ func onMount[T any](ctx context.Context, m *mounts, path string, limit time.Dura
 		go func() {
 			defer close(done)
 			defer leave()
-			result, err = call()
+			result, err = contain.Get(call)
 		}()
 		select {
 		case <-done:

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/wick-cluster/wick/internal/contain"
 	"github.com/wick-cluster/wick/internal/sleep"
 )
 
@@ -46,7 +47,7 @@ func fetch(ctx context.Context, from store, offset, count int64) (piece, error) 
 	began, silence := time.Now(), firstSilence
 	for pause := firstPause; ; pause = min(2*pause, longestPause) {
 		tried := time.Now()
-		p, err := from.read(ctx, offset, count, silence)
+		p, err := contain.Get(func() (piece, error) { return from.read(ctx, offset, count, silence) })
 		if ctx.Err() != nil {
 			return piece{}, ctx.Err()
 		}

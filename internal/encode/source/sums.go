@@ -15,6 +15,7 @@ import (
 	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/cluster/peer"
 	"github.com/wick-cluster/wick/internal/cluster/rendezvous"
+	"github.com/wick-cluster/wick/internal/contain"
 )
 
 // A digest has one hash for each extent, since it must fit in the ledger. To hold a single block to it takes the
@@ -117,7 +118,9 @@ func (l *Library) sumOf(ctx context.Context, k *knownSource, number int64) (uint
 	length := extentOf(k.size)
 	extent := number / length
 	if k.sumsOf(extent) == nil {
-		found := k.finding.DoChan(strconv.FormatInt(extent, 10), func() (any, error) { return nil, l.findSums(k, extent) })
+		found := k.finding.DoChan(strconv.FormatInt(extent, 10), func() (any, error) {
+			return nil, contain.Run(func() error { return l.findSums(k, extent) })
+		})
 		select {
 		case result := <-found:
 			if result.Err != nil {

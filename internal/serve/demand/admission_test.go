@@ -224,3 +224,24 @@ func TestTheCoordinatorHearsWhoPlaysSavedSegmentsOnlyWhileSlotsAreShort(t *testi
 		require.Equal(t, want, told)
 	}
 }
+
+func TestTheCoordinatorHearsWhoHasBeenPlayingOnceThatMatters(t *testing.T) {
+	for name, news := range map[string]wire.Answers{
+		"it is a new one":      {Epoch: 2},
+		"slots have run short": {Epoch: 1, View: &wire.View{Full: true}},
+	} {
+		r := watching()
+		r.Viewer = 7
+		var told []wire.ViewerID
+		table := demand.NewTable(r.Arrived, func(d *wire.Demand, _ bool) bool {
+			told = append(told, d.Playing...)
+			return true
+		})
+		table.Hear(r.Arrived, &wire.Answers{Epoch: 1, View: &wire.View{}})
+		table.Seen(r.Arrived, r, demand.Surroundings{})
+		later := r.Arrived.Add(3 * time.Second)
+		table.Hear(later, &news)
+		table.Tick(later)
+		require.Equal(t, []wire.ViewerID{7}, told, name)
+	}
+}

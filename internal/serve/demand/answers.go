@@ -27,6 +27,7 @@ func (t *Table) Hear(now time.Time, m *wire.Answers) (current bool) {
 	}
 	if m.Epoch > t.epoch {
 		t.briefSuccessor(now)
+		t.vouchForViewers(now)
 	}
 	t.heard = now
 	for _, h := range m.HoldUps {
@@ -51,7 +52,7 @@ func (t *Table) Hear(now time.Time, m *wire.Answers) (current bool) {
 		t.restate(now, true)
 	}
 	if m.View != nil {
-		t.view, t.spent = m.View, 0
+		t.takeView(now, m.View)
 	}
 	return true
 }

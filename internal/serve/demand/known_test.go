@@ -106,19 +106,3 @@ func TestAWarmStartThatIsEncodedAgainIsAnsweredInASecond(t *testing.T) {
 		known.Excess(t, time.Since(q.Arrived), time.Second, encode)
 	})
 }
-
-// Its last segment came unsaved from another node, which only the last coordinator knew.
-func TestAViewerOfUnsavedSegmentsPlaysOnWhenRoomReturnsUnderANewCoordinator(t *testing.T) {
-	r, born := request(), time.Now().Add(-time.Minute)
-	r.Viewer, r.Admitted = 7, born
-	table := demand.NewTable(born, func(*wire.Demand, bool) bool { return true })
-	table.Hear(r.Arrived.Add(-2*time.Second), &wire.Answers{View: &full})
-	table.Hear(r.Arrived, &wire.Answers{View: &wire.View{}, Confirmed: r.Arrived.Sub(born)})
-	var refusal error
-	table.Await(r.Arrived, r, demand.Surroundings{}, func(_ demand.Outcome, err error) { refusal = err })
-	for now := r.Arrived; now.Sub(r.Arrived) <= 3*time.Second; now = now.Add(demand.TickEvery) {
-		table.Hear(now, &wire.Answers{Confirmed: now.Sub(born), HoldUps: []wire.HoldUp{standsStill(0)}})
-		table.Tick(now)
-	}
-	known.Bug(t, demand.ErrHeldUp.Error(), func(t require.TestingT) { require.NoError(t, refusal) })
-}

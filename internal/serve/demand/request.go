@@ -90,6 +90,9 @@ func (t *Table) serve(now time.Time, viewer wire.ViewerID, key media.Key) {
 	v := visitOf(viewer, key)
 	count, _ := t.served.Get(now, v)
 	t.served.Put(now, v, count+1)
+	if viewer != 0 && key.Rendition.Kind() == media.Video {
+		t.viewers.Put(now, viewer, struct{}{})
+	}
 }
 
 // isDeclared reports whether a viewer's own word or past shows that a request is a start, whatever others are
@@ -187,7 +190,6 @@ func (t *Table) join(now time.Time, request wire.Request, r Request, follows boo
 	waiter := &Waiter{
 		Starts:        starts,
 		declared:      t.isDeclared(now, r),
-		follows:       follows,
 		skips:         r.Hint.Skips,
 		probes:        r.Hint.Probe,
 		viewer:        request.Viewer,
@@ -198,6 +200,7 @@ func (t *Table) join(now time.Time, request wire.Request, r Request, follows boo
 		came:          r.Arrived,
 		mayHavePlayed: r.Viewer != 0 && r.Key.Index > 0 && r.Arrived.Sub(r.Admitted) >= UnsavedAfter,
 	}
+	waiter.follows = follows || t.mayHavePlayedOnFullDisks(now, r, waiter)
 	w.waiters = append(w.waiters, waiter)
 	return waiter
 }

@@ -51,9 +51,11 @@ type Table struct {
 	members int
 
 	born, beat    time.Time
-	served        fading.Map[visit, int]      // requests that have not been continued
-	refused       fading.Map[visit, struct{}] // starts that had tickets
-	untold        []wire.RefusedStart         // until the next heartbeat
+	served        fading.Map[visit, int]              // requests that have not been continued
+	refused       fading.Map[visit, struct{}]         // starts that had tickets
+	viewers       fading.Map[wire.ViewerID, struct{}] // who got video
+	vouched       time.Time                           // when the coordinator last heard of them all
+	untold        []wire.RefusedStart                 // until the next heartbeat
 	playheads     playhead.Table
 	waits         map[media.Key][]*wait
 	pending       wire.Demand
@@ -67,6 +69,7 @@ type Table struct {
 	othersStopped time.Time    // when too few nodes last ran to elect anybody without this one
 	polls         []poll       // oldest first
 	succeeded     time.Time    // when the last coordinator followed another
+	lackedRoom    time.Time    // when the disks last took no copies
 	hits          []hit        // oldest first
 	pauses        pauses
 	admissions

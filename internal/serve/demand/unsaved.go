@@ -55,6 +55,16 @@ func (t *Table) mayBeForgotten(now time.Time, waiter *Waiter) bool {
 	return inFailover && waiter.viewer == 0 && waiter.wait.ask.Key.Index > 0
 }
 
+// mayHavePlayedOnFullDisks reports whether a request that comes just after room has returned may follow a segment
+// that another node gave unsaved.
+func (t *Table) mayHavePlayedOnFullDisks(now time.Time, r Request, waiter *Waiter) bool {
+	if t.hasNoRoom() || now.Sub(t.lackedRoom) >= wire.UnsavedMemory {
+		return false
+	}
+	wasThere := waiter.mayHavePlayed && r.Admitted.Before(t.lackedRoom)
+	return wasThere || t.mayBeForgotten(now, waiter)
+}
+
 // hasNotPlayed reports whether a request is a newcomer's, even if unsaved segments are counted.
 func (waiter *Waiter) hasNotPlayed() bool {
 	mayBeWatching := waiter.mayHavePlayed && !waiter.declared

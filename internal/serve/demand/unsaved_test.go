@@ -365,3 +365,24 @@ func TestAResumeThatAnotherNodeRefusedGetsNothingUnsaved(t *testing.T) {
 		})
 	}
 }
+
+// Its last segment came unsaved from another node, which only the last coordinator knew.
+func TestAViewerOfUnsavedSegmentsPlaysOnWhenRoomReturnsUnderANewCoordinator(t *testing.T) {
+	refusalOf := func(ticketsAge time.Duration, hint demand.Hint) error {
+		r, born := request(), time.Now().Add(-time.Minute)
+		r.Viewer, r.Admitted, r.Hint = 7, r.Arrived.Add(-ticketsAge), hint
+		table := demand.NewTable(born, func(*wire.Demand, bool) bool { return true })
+		table.Hear(r.Arrived.Add(-2*time.Second), &wire.Answers{View: &full})
+		table.Hear(r.Arrived, &wire.Answers{View: &wire.View{}, Confirmed: r.Arrived.Sub(born)})
+		var refusal error
+		table.Await(r.Arrived, r, demand.Surroundings{}, func(_ demand.Outcome, err error) { refusal = err })
+		for now := r.Arrived; now.Sub(r.Arrived) <= 3*time.Second; now = now.Add(demand.TickEvery) {
+			table.Hear(now, &wire.Answers{Confirmed: now.Sub(born), HoldUps: []wire.HoldUp{standsStill(0)}})
+			table.Tick(now)
+		}
+		return refusal
+	}
+	require.NoError(t, refusalOf(time.Minute, demand.Hint{}))
+	require.ErrorIs(t, refusalOf(time.Minute, demand.Hint{Startup: true}), demand.ErrHeldUp, "it says that it seeks")
+	require.ErrorIs(t, refusalOf(0, demand.Hint{}), demand.ErrHeldUp, "it has only just come")
+}

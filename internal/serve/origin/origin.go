@@ -125,6 +125,7 @@ type Config struct {
 // Origin is the http.Handler for the paths under hls.Root and signing.Root.
 type Origin struct {
 	cfg        Config
+	born       time.Time
 	playlists  *playlists
 	encrypters *encrypters
 	allowance  *allowance
@@ -148,6 +149,7 @@ func New(cfg Config) *Origin {
 	metrics := newMetrics(cfg.Metrics)
 	return &Origin{
 		cfg:        cfg,
+		born:       time.Now(),
 		playlists:  newPlaylists(),
 		encrypters: newEncrypters(),
 		allowance:  newAllowance(cfg.Limits),
@@ -204,6 +206,8 @@ type exchange struct {
 	etagPrefix string
 	// byNumber says that the path leads to a Named revision by its number, which another may come to have.
 	byNumber bool
+	// heldByRestart says that it is a start, and has lost much of its time to a restart in place.
+	heldByRestart bool
 }
 
 // serve writes a reply, or returns an error and writes nothing.
@@ -211,7 +215,7 @@ func (x *exchange) serve() error {
 	if x.r.Method != http.MethodGet && x.r.Method != http.MethodHead {
 		return errMethod
 	}
-	if err := x.outwaitRestart(); err != nil {
+	if err := x.awaitFirstLease(); err != nil {
 		return err
 	}
 	if err := x.permitOnArrival(); err != nil {

@@ -116,7 +116,11 @@ func (d *delivery) hurryStart(encode func(), refuse context.CancelCauseFunc) (st
 	if !isNew || d.hint.Skips || grace < slowStart {
 		return func() { slow.Stop() }
 	}
-	late := time.AfterFunc(grace, func() { refuse(demand.ErrHeldUp) })
+	cause := demand.ErrHeldUp
+	if warmGrace := time.Until(d.arrived.Add(refuseWarmAfter)); d.heldByRestart && d.warm && warmGrace > 0 {
+		grace, cause = warmGrace, errRestarting
+	}
+	late := time.AfterFunc(grace, func() { refuse(cause) })
 	return func() {
 		slow.Stop()
 		late.Stop()

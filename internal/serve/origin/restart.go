@@ -21,32 +21,52 @@ const refuseWarmAfter = 900 * time.Millisecond
 
 var errRestarting = newRefusal("catching_up", "this node has just restarted, and is catching up with the cluster", "1")
 
-// outwaitRestart holds a request until the node has its first read lease, if it should.
-func (x *exchange) outwaitRestart() error {
+// awaitFirstLease holds a request at a node that has just started, if it is not to wait as long as any other.
+func (x *exchange) awaitFirstLease() error {
 	until := x.cfg.Restarted.Add(restartWithin)
-	if x.arrived.After(until) {
+	inPlace := !x.arrived.After(until)
+	if !inPlace && x.arrived.After(x.born.Add(restartWithin)) {
 		return nil
 	}
 	_, rest, _ := strings.Cut(x.r.URL.Path, hls.Root) // after any signature
 	file, known := hls.ParsePath(hls.Root + rest)
 	switch {
 	case !known:
-		return nil
 	case !x.surelyStarts(file):
-		return x.cfg.AwaitReadLease(x.r.Context(), until)
-	case x.seemsWarm(file) && !x.skipsRefused():
-		return x.awaitLeaseForWarmStart(file)
+		if inPlace {
+			return x.cfg.AwaitReadLease(x.r.Context(), until)
+		}
+	case x.skipsRefused():
+	case inPlace:
+		return x.startAcrossRestart(file)
+	default:
+		return x.awaitLeaseIfWarm(file)
 	}
 	return nil
 }
 
-// awaitLeaseForWarmStart refuses a warm start in its own time, which is shorter than other requests'.
-func (x *exchange) awaitLeaseForWarmStart(file hls.File) error {
+// awaitLeaseIfWarm refuses a warm start in its own time, which is shorter than other requests'. It looks at the
+// ledger as late as it can, since that is still being replayed.
+func (x *exchange) awaitLeaseIfWarm(file hls.File) error {
 	err := x.cfg.AwaitReadLease(x.r.Context(), x.arrived.Add(refuseWarmAfter))
+	if err != nil && x.seemsWarm(file) {
+		return err
+	}
+	return nil
+}
+
+// startAcrossRestart also counts the time for which the request lay in its socket, while no process could take it.
+func (x *exchange) startAcrossRestart(file hls.File) error {
+	if c, ok := socketOf(x.r.Context().Value(connKey{})); ok {
+		waited := max(time.Since(x.arrived), min(sinceLastData(c.TCPConn), mostWaited))
+		x.arrived = time.Now().Add(-waited)
+	}
+	err := x.awaitLeaseIfWarm(file)
 	if errors.Is(err, ErrCatchingUp) || errors.Is(err, ErrNoMajority) {
 		x.file = file // for a redirect
 		return errRestarting
 	}
+	x.heldByRestart = time.Since(x.arrived) > slowStart
 	return err
 }
 

@@ -68,3 +68,26 @@ func TestAColdStartAtARestartedNodeHasItsWholeTime(t *testing.T) {
 		require.Equal(t, http.StatusOK, newRestartedWorld(t, 2*time.Second).get("/titles/film/720p/0.m4s").Code)
 	})
 }
+
+// The ledger has no log of its own, so a node that starts may learn only later of what was saved long before.
+func TestAWarmStartIsAnsweredInTimeThoughTheLedgerIsStillReplayed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		began, w := time.Now(), newRestartedWorld(t, 2*time.Second)
+		time.AfterFunc(500*time.Millisecond, func() { w.save(segment(0), 1) })
+		requireRefusal(t, http.StatusServiceUnavailable, w.get("/titles/film/720p/0.m4s"))
+		require.LessOrEqual(t, time.Since(began), promised[true])
+	})
+}
+
+func TestAWarmStartIsAnsweredInTimeThoughItsLeaseLeavesNoneForTheRead(t *testing.T) {
+	for read, want := range map[time.Duration]int{50 * time.Millisecond: http.StatusOK, 300 * time.Millisecond: http.StatusServiceUnavailable} {
+		synctest.Test(t, func(t *testing.T) {
+			began, w := time.Now(), newRestartedWorld(t, 800*time.Millisecond)
+			w.save(segment(0), 1)
+			w.fetchTime = read
+			require.Equal(t, want, w.get("/titles/film/720p/0.m4s", "CMCD-Request", "su").Code)
+			require.LessOrEqual(t, time.Since(began), promised[true])
+			time.Sleep(time.Second) // the read goes on
+		})
+	}
+}

@@ -26,6 +26,20 @@ func setOption(tcp *net.TCPConn, option, value int) {
 	}
 }
 
+// sinceLastData is the time since the kernel last got data on a connection, or 0 if it does not say.
+func sinceLastData(tcp *net.TCPConn) (ago time.Duration) {
+	raw, err := tcp.SyscallConn()
+	if err != nil {
+		return 0
+	}
+	_ = raw.Control(func(fd uintptr) {
+		if info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+			ago = time.Duration(info.Last_data_recv) * time.Millisecond
+		}
+	})
+	return ago
+}
+
 // createUnnamed makes a file that not even a crash leaves behind, if the file system can.
 func createUnnamed(dir string) (*os.File, error) {
 	if file, err := os.OpenFile(dir, os.O_RDWR|unix.O_TMPFILE, 0o600); err == nil {

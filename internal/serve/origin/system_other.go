@@ -14,6 +14,8 @@ func limitStall(*net.TCPConn, time.Duration) {}
 
 func limitUnsent(*net.TCPConn, int) {}
 
+func sinceLastData(*net.TCPConn) time.Duration { return 0 }
+
 func createUnnamed(dir string) (*os.File, error) { return createAndUnlink(dir) }
 
 const sendsDirectly = false

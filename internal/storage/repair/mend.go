@@ -12,6 +12,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
+	"github.com/wick-cluster/wick/internal/contain"
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/media"
 	"github.com/wick-cluster/wick/internal/sleep"
@@ -78,7 +79,7 @@ func (r *round) run(ctx, working context.Context, find func()) {
 			group.Go(func() {
 				for t := range tasks {
 					if working.Err() == nil {
-						r.fail(working, do(working, t))
+						r.fail(working, contain.Run(func() error { return do(working, t) }))
 					}
 				}
 			})
@@ -91,7 +92,7 @@ func (r *round) run(ctx, working context.Context, find func()) {
 	}
 	work(&encoding, width, r.toEncode, r.reencode) // beside the transfers, since it waits for slots and not for disks
 
-	find()
+	r.search(find)
 	close(r.toCopy)
 	copying.Wait()
 	r.onlyEncodes.Store(true)
@@ -99,6 +100,11 @@ func (r *round) run(ctx, working context.Context, find func()) {
 	encoding.Wait()
 	close(r.moves)
 	committing.Wait()
+}
+
+// search runs a part of a survey. A panic leaves the survey incomplete, to be tried again.
+func (r *round) search(find func()) {
+	r.check(contain.Run(func() error { find(); return nil }))
 }
 
 // submit waits while the transfers are busy, which keeps a survey to their pace.

@@ -49,7 +49,7 @@ func (v *surveyor) survey(ctx context.Context, exact bool) {
 	var scanning sync.WaitGroup
 	defer scanning.Wait()
 	if absent, largest := v.absentCopies(v.view); absent > largest && v.view.keeper() == v.view.self {
-		scanning.Go(func() { v.findUnheld(ctx) })
+		scanning.Go(func() { v.search(func() { v.findUnheld(ctx) }) })
 	}
 
 	_ = v.cfg.Store.Rediscover() // the copies in a pack that can't be read show as missing

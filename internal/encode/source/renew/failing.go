@@ -188,7 +188,8 @@ func (r *Renewer) retryHere(ctx context.Context, work retry) error {
 	if err != nil {
 		return errUntried
 	}
-	if _, err := r.cfg.Library.Version(ctx, title.Plan.Source); err != nil {
+	_, err = contain.Get(func() (string, error) { return r.cfg.Library.Version(ctx, title.Plan.Source) })
+	if err != nil {
 		return err
 	}
 	if work.Segment == nil || title.Plan.Undigested() { // to read that whole may rightly take long

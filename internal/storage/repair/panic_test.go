@@ -1,0 +1,45 @@
+package repair_test
+
+import (
+	"context"
+	"testing"
+	"testing/synctest"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wick-cluster/wick/internal/media"
+	"github.com/wick-cluster/wick/internal/storage/repair"
+)
+
+// trapped panics whenever one segment is to be encoded again.
+type trapped struct {
+	repair.Coordinator
+	key media.Key
+}
+
+func (c trapped) Restore(ctx context.Context, title *media.Title, key media.Key) error {
+	if key == c.key {
+		panic("trapped")
+	}
+	return c.Coordinator.Restore(ctx, title, key)
+}
+
+func TestRepairGoesOnBesideASegmentThatMakesItPanic(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, "a", "b")
+		trap := c.segments[0].Key
+		c.tune = func(cfg *repair.Config) { cfg.Demand = trapped{cfg.Demand, trap} }
+		for _, s := range c.segments {
+			require.NoError(t, c.Node(1).Store.Remove(s.Copy))
+			require.NoError(t, c.Node(2).Store.Remove(s.Copy))
+		}
+		c.startAll()
+		for _, s := range c.segments[1:] {
+			require.Eventually(t, func() bool {
+				_, err := c.Node(1).Store.Get(s.Copy)
+				return err == nil
+			}, patience, poll)
+		}
+		require.Eventually(t, func() bool { return c.reported() == 1 }, patience, poll)
+	})
+}
