@@ -11,7 +11,7 @@ import (
 // A node that restarts in place keeps its viewers, but may not answer them before it has a new read lease. That takes
 // a dozen round trips, and an election too if the majority needs this node. It may be more time than a request has left,
 // most of all one that was already waiting in the last process. A start is then refused, as promised. Any other
-// request may be that of a viewer who is watching, and waits.
+// request may be that of a viewer who is watching, and waits. After a crash no viewer is kept, so those wait as usual.
 
 // restartWithin is how long after a restart they wait. It outlasts the return of a bare majority.
 const restartWithin = 15 * time.Second
@@ -36,38 +36,35 @@ func (x *exchange) awaitFirstLease() error {
 		if inPlace {
 			return x.cfg.AwaitReadLease(x.r.Context(), until)
 		}
-	case x.skipsRefused():
-	case inPlace:
-		return x.startAcrossRestart(file)
-	default:
-		return x.awaitLeaseIfWarm(file)
+	case !x.skipsRefused():
+		return x.awaitLeaseForStart(file, inPlace)
 	}
 	return nil
 }
 
-// awaitLeaseIfWarm refuses a warm start in its own time, which is shorter than other requests'. It looks at the
+// awaitLeaseForStart refuses a warm start in its own time, which is shorter than other requests'. It looks at the
 // ledger as late as it can, since that is still being replayed.
-func (x *exchange) awaitLeaseIfWarm(file hls.File) error {
+func (x *exchange) awaitLeaseForStart(file hls.File, inPlace bool) error {
+	x.countTimeInSocket()
 	err := x.cfg.AwaitReadLease(x.r.Context(), x.arrived.Add(refuseWarmAfter))
-	if err != nil && x.seemsWarm(file) {
-		return err
+	if err == nil || !x.seemsWarm(file) {
+		x.heldByRestart = inPlace && time.Since(x.arrived) > slowStart
+		return nil
 	}
-	return nil
+	passesSoon := errors.Is(err, ErrCatchingUp) || errors.Is(err, ErrNoMajority)
+	if inPlace && passesSoon {
+		x.file = file // for a redirect
+		return errRestarting
+	}
+	return err
 }
 
-// startAcrossRestart also counts the time for which the request lay in its socket, while no process could take it.
-func (x *exchange) startAcrossRestart(file hls.File) error {
+// countTimeInSocket dates a request from when the kernel got it, which may be before this process could take it.
+func (x *exchange) countTimeInSocket() {
 	if c, ok := socketOf(x.r.Context().Value(connKey{})); ok {
 		waited := max(time.Since(x.arrived), min(sinceLastData(c.TCPConn), mostWaited))
 		x.arrived = time.Now().Add(-waited)
 	}
-	err := x.awaitLeaseIfWarm(file)
-	if errors.Is(err, ErrCatchingUp) || errors.Is(err, ErrNoMajority) {
-		x.file = file // for a redirect
-		return errRestarting
-	}
-	x.heldByRestart = time.Since(x.arrived) > slowStart
-	return err
 }
 
 // seemsWarm reports whether a start's segment is saved. The ledger may be stale, so this only sets a deadline.
