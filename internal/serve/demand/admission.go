@@ -233,6 +233,10 @@ func (t *Table) mayBeFailover(now time.Time) bool {
 // the coordinator is probably failing over, and the few viewers who come meanwhile can't do much harm, so they are
 // let in. Any other viewer waits for the next coordinator while it has time, and then the result is false.
 func (t *Table) decideAlone(now time.Time, k *pendingViewer) (answered bool) {
+	if k.Playing { // it has only reloaded, and any coordinator would leave it its ladder
+		k.wake(wire.Verdict{Rungs: k.Had, Delayed: true})
+		return true
+	}
 	if now.Sub(t.riskedAt) >= RefuseAfter {
 		t.risked, t.riskedAt = t.risked[:0], now
 	}

@@ -245,3 +245,16 @@ func TestTheCoordinatorHearsWhoHasBeenPlayingOnceThatMatters(t *testing.T) {
 		require.Equal(t, []wire.ViewerID{7}, told, name)
 	}
 }
+
+func TestAViewerWhoIsPlayingKeepsItsLadderThoughNoVerdictComes(t *testing.T) {
+	p, r := newAdmissionRig(wire.View{Full: true}), request()
+	r.Viewer = 7
+	p.Seen(p.now, r, demand.Surroundings{})
+	verdictOn := func(viewer wire.ViewerID) (verdict wire.Verdict) {
+		p.Admit(p.now, title, wire.Arrival{Title: title.ID, Unsaved: wire.Unsaved{1, 1, 1, 1}, Viewer: viewer, Had: 3}, func(v wire.Verdict) { verdict = v })
+		p.pass(3 * time.Second)
+		return verdict
+	}
+	require.Equal(t, 3, verdictOn(7).Rungs)
+	require.Zero(t, verdictOn(8).Rungs)
+}

@@ -86,6 +86,9 @@ func (x *exchange) seemsWarm(file hls.File) bool {
 
 // surelyStarts reports whether the request itself shows that it begins playback, without a look at the ledger.
 func (x *exchange) surelyStarts(file hls.File) bool {
+	if file.Kind == hls.Steering { // a player polls for it while it plays
+		return false
+	}
 	isOpening := file.Kind == hls.Segment && file.Key.Index == 0
 	return file.IsEntrance() || isOpening || readHint(x.r).DeclaresStart()
 }

@@ -91,3 +91,10 @@ func TestAWarmStartIsAnsweredInTimeThoughItsLeaseLeavesNoneForTheRead(t *testing
 		})
 	}
 }
+
+func TestAPollForSteeringIsNoStartAtARestartedNode(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newRestartedWorld(t, 4*time.Second)
+		require.Equal(t, http.StatusOK, w.get("/titles/film/steering.json").Code)
+	})
+}

@@ -2,11 +2,13 @@ package repair_test
 
 import (
 	"context"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/media"
 	"github.com/wick-cluster/wick/internal/storage/repair"
 )
@@ -41,5 +43,28 @@ func TestRepairGoesOnBesideASegmentThatMakesItPanic(t *testing.T) {
 			}, patience, poll)
 		}
 		require.Eventually(t, func() bool { return c.reported() == 1 }, patience, poll)
+	})
+}
+
+// unsteady panics the first time that it is asked who is up.
+type unsteady struct {
+	repair.Coordinator
+	asked *atomic.Bool
+}
+
+func (c unsteady) UpNodes() member.Set {
+	if !c.asked.Swap(true) {
+		panic("trapped")
+	}
+	return c.Coordinator.UpNodes()
+}
+
+func TestAJobOfRepairBeginsAgainAfterAPanic(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, "a", "b")
+		c.tune = func(cfg *repair.Config) { cfg.Demand = unsteady{cfg.Demand, new(atomic.Bool)} }
+		require.NoError(t, c.Node(1).Store.Remove(c.segments[0].Copy))
+		c.startAll()
+		c.awaitHealth()
 	})
 }

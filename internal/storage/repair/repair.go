@@ -31,6 +31,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
+	"github.com/wick-cluster/wick/internal/contain"
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/media"
 	"github.com/wick-cluster/wick/internal/sleep"
@@ -175,7 +176,7 @@ func (s *Service) Run(ctx context.Context) {
 		s.watch, s.scrub, s.sweep, s.recordSurvivors, s.eraseDeleted, s.spreadFresh,
 		s.makeRoom, s.tendArchive, s.searchArchive, s.scrubArchive, s.eraseLateUploads, s.recallWatched, s.cfg.Archive.Probe, s.cfg.Archive.KeepUses,
 	} {
-		parts.Go(func() { part(ctx) })
+		parts.Go(func() { s.keepRunning(ctx, part) })
 	}
 
 	var inventoried time.Time
@@ -225,6 +226,20 @@ func (s *Service) Run(ctx context.Context) {
 			rest.Reset(s.restAfter(lookups))
 		}
 		sleep.For(ctx, s.cfg.Poll) // lets this node's replica apply the moves
+	}
+}
+
+// keepRunning begins a job again, as after a start of the node, whenever it panics.
+func (s *Service) keepRunning(ctx context.Context, job func(context.Context)) {
+	for {
+		err := contain.Run(func() error { job(ctx); return nil })
+		if err == nil {
+			return
+		}
+		s.log.Error("a job of repair has failed, and will begin again", "error", err)
+		if !sleep.For(ctx, s.restAfter(0)) {
+			return
+		}
 	}
 }
 
