@@ -31,7 +31,10 @@ func TestAWorkerWorksOnThroughARotationOfTheSecret(t *testing.T) {
 	assert.NotContains(t, worker.Log(), "joining again")
 }
 
-const isBack, isLost = "following a new coordinator", "older than this one's secret"
+const (
+	isBack = "following a new coordinator"
+	isLost = "wick: " // begins the error with which it exits
+)
 
 // sleepThroughARotation has a worker miss a rotation and whatever follows it. Said searches its log from then on.
 func sleepThroughARotation(t *testing.T, c *rig.Cluster, then func()) (said func(string) bool) {

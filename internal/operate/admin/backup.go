@@ -126,7 +126,7 @@ func (h *backupHandler) mergeBackup(ctx context.Context, b *backup.Backup) (_ ap
 			return *result, err
 		}
 	}
-	source := merging{Source: restore.Source, unrecorded: restore.Trusted && restore.Unstamped, stale: true}
+	source := merging{Source: restore.Source, unrecorded: restore.Trusted && restore.Unstamped, stale: true, joins: b.Joins()}
 	source.beforeRecovery = b.AwaitsRestore(h.Consensus.History())
 	if err := h.merger.merge(ctx, source, plan, result); err != nil {
 		return *result, err

@@ -93,7 +93,7 @@ func (m *merger) mergeDisk(ctx context.Context, file *decisions.File) error {
 				return err
 			}
 			before := file.Precedes(m.Consensus.History())
-			return m.mergeFile(ctx, merging{Source: source, unrecorded: old, beforeRecovery: before, stale: before && !source.Awaited})
+			return m.mergeFile(ctx, merging{Source: source, unrecorded: old, beforeRecovery: before, stale: before && !source.Awaited, joins: file.Joins()})
 		})
 		if errors.Is(err, errLookAgain) {
 			continue

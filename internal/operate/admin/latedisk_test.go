@@ -6,6 +6,9 @@ import (
 
 	"github.com/stretchr/testify/assert"
 
+	"github.com/wick-cluster/wick/internal/cluster/member"
+	"github.com/wick-cluster/wick/internal/ledger"
+	"github.com/wick-cluster/wick/internal/operate/admin/roster"
 	"github.com/wick-cluster/wick/internal/operate/api"
 )
 
@@ -30,5 +33,26 @@ func TestWhatReturnsAfterARecoveryRevokesOnlyTheTokensThatItKnewAndGrantsNone(t 
 		assert.False(t, next.hasToken("revoked"))
 		assert.True(t, next.hasToken("shop"))
 		assert.Equal(t, cms, next.setting(namedSetting(api.RoleTitles, "cms")))
+	})
+}
+
+func TestARemovalHitsNoLaterMemberThatWasGivenTheSameID(t *testing.T) {
+	joins := func(f *follower, id member.ID) {
+		join := ledger.Join(id)
+		f.sets(t, join.Name, string(join.Value))
+	}
+	withEachSource(t, func(t *testing.T, keep func(*follower) func(*follower)) {
+		lost := newFollower(t)
+		joins(lost, 2)
+		fork := lost.leader.Applied()
+		joins(lost, 3)
+		for _, id := range []member.ID{2, 3} {
+			lost.sets(t, ledger.Revoke(id).Name, string(ledger.Revoke(id).Value))
+		}
+		next := lost.successor(t, fork)
+		next.handler.Roster = removals{ids: make(chan member.ID, 2)}
+		joins(next, 3)
+		keep(lost)(next)
+		assert.Equal(t, []member.ID{2}, roster.Revoked(next.leader))
 	})
 }

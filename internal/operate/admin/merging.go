@@ -28,6 +28,8 @@ type merging struct {
 	stale bool
 	// beforeRecovery says that the source is from before the cluster's last recovery.
 	beforeRecovery bool
+	// joins are those that the source has seen.
+	joins ledger.Joins
 }
 
 // merger brings into the ledger the decisions that only a backup or a node's disk remembers.
@@ -77,6 +79,7 @@ func (m *merger) mergeCredentials(cmd *ledger.Command, source merging, order *me
 	var keys []ledger.Setting
 	source.Credentials = m.withoutRemadeTokens(source, own, order)
 	incoming := source.credentials(own, order)
+	m.spareLaterMembers(incoming, source.joins)
 	for _, name := range slices.Sorted(maps.Keys(incoming)) {
 		joined := own[name].Join(incoming[name], order)
 		switch {
@@ -92,6 +95,17 @@ func (m *merger) mergeCredentials(cmd *ledger.Command, source merging, order *me
 	rotations, err := m.mergeKeys(keys)
 	cmd.Settings, result.NewKeys = append(cmd.Settings, rotations...), len(rotations) > 0
 	return news, err
+}
+
+// spareLaterMembers drops the revocations of other machines, whose ids the cluster has given out again.
+func (m *merger) spareLaterMembers(incoming merge.Credentials, seen ledger.Joins) {
+	for id, join := range m.Ledger.Joins() {
+		name := ledger.RevokedPrefix + id
+		if incoming[name] != nil && seen[id] != join {
+			delete(incoming, name)
+			m.Log.Warn(`a lost ledger had removed another machine with this id, whose file works until "wick secret rotate"`, "member", id)
+		}
+	}
 }
 
 // withoutRemadeTokens leaves out what a source says of the names that have been given a token since the recovery.

@@ -61,6 +61,8 @@ type frame struct {
 	Leases *readlease.Record `cbor:"6,keyasint,omitempty"`
 	// Successions is the ledger's setting of that name, if it has changed since the frame before.
 	Successions []byte `cbor:"7,keyasint,omitempty"`
+	// Joins are the ledger's, if they have changed since the frame before.
+	Joins ledger.Joins `cbor:"8,keyasint,omitempty"`
 }
 
 func newFrame(state merge.State, catalog uint64) frame {
@@ -131,6 +133,7 @@ type summary struct {
 	nonces      ledger.Nonces
 	leases      *readlease.Record
 	successions []byte
+	joins       ledger.Joins
 }
 
 // isIn reports whether a ledger has been through all of the frames. A failed read counts as no.
@@ -209,6 +212,9 @@ func (f *File) take(frames []frame) {
 		if len(next.State.Heads) > 0 {
 			f.summary.leases = next.Leases
 		}
+		if next.Joins != nil {
+			f.summary.joins = next.Joins
+		}
 		if next.Successions != nil {
 			f.summary.successions = next.Successions
 		}
@@ -264,6 +270,9 @@ func (f *File) Precedes(h member.History) bool {
 
 // Successions is the setting that the file had when the node started, or nil.
 func (f *File) Successions() []byte { return f.awaited.successions }
+
+// Joins are those that the file had when the node started.
+func (f *File) Joins() ledger.Joins { return f.awaited.joins }
 
 // source gives all that the file holds.
 func (f *File) source() (merge.Source, error) {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"iter"
+	"maps"
 	"reflect"
 	"slices"
 
@@ -122,7 +123,7 @@ func (f *File) append(view *ledger.View, changed []media.TitleID) error {
 		if err != nil {
 			return err
 		}
-		news := len(changed) + len(next.State.Trail) + len(next.State.Credentials) + len(next.Successions)
+		news := len(changed) + len(next.State.Trail) + len(next.State.Credentials) + len(next.Successions) + len(next.Joins)
 		if news == 0 && reflect.DeepEqual(next.Leases, f.summary.leases) {
 			return nil
 		}
@@ -223,6 +224,9 @@ func lastFrame(view *ledger.View, state merge.State, has summary) (frame, error)
 	last.Leases = new(readlease.RecordOf(view))
 	if successions, _ := view.Setting(ledger.Successions); !bytes.Equal(successions, has.successions) {
 		last.Successions = successions
+	}
+	if joins := view.Joins(); !maps.Equal(joins, has.joins) {
+		last.Joins = joins
 	}
 	return last, errors.Join(err, noncesErr)
 }

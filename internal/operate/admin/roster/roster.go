@@ -180,6 +180,11 @@ func (r *Roster) decide(ctx context.Context, c change) (outcome, error) {
 		if err := r.checkNoRemovalSince(c, s); err != nil {
 			return verdict(err)
 		}
+		if r.Ledger.Has(member.Version8) && !s.has(m.ID) {
+			if _, err := r.Commit.Commit(ctx, ledger.Command{Settings: []ledger.Setting{ledger.Join(m.ID)}}); err != nil {
+				return outcome{}, err
+			}
+		}
 		return outcome{Member: m}, r.Consensus.AddMember(ctx, m)
 	case drain:
 		if refusal := s.mayDrain(id); refusal != "" {
