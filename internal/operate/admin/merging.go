@@ -99,9 +99,10 @@ func (m *merger) mergeCredentials(cmd *ledger.Command, source merging, order *me
 
 // spareLaterMembers drops the revocations of other machines, whose ids the cluster has given out again.
 func (m *merger) spareLaterMembers(incoming merge.Credentials, seen ledger.Joins) {
-	for id, join := range m.Ledger.Joins() {
-		name := ledger.RevokedPrefix + id
-		if incoming[name] != nil && seen[id] != join {
+	joins := m.Ledger.Joins()
+	for _, node := range m.Consensus.Members() {
+		id, name := node.ID.String(), ledger.Revoke(node.ID).Name
+		if incoming[name] != nil && joins[id] != "" && seen[id] != joins[id] {
 			delete(incoming, name)
 			m.Log.Warn(`a lost ledger had removed another machine with this id, whose file works until "wick secret rotate"`, "member", id)
 		}
