@@ -98,7 +98,7 @@ func (d *decider) decide(ctx context.Context, work func(*ledger.Command) error) 
 	}
 	result, err := d.submit(ctx, func(cmd *ledger.Command) error {
 		cmd.Since = c.place
-		return d.unlessRepeated(ctx, cmd, work(cmd))
+		return d.unlessRepeated(ctx, cmd, ofTitles, work(cmd))
 	})
 	if err == nil && !isWhole(result) {
 		return result, api.Overtaken(result.Unmade())
@@ -123,7 +123,7 @@ func (d *decider) decideBare(ctx context.Context, work func(*ledger.Command) err
 			if len(unmade) > 0 {
 				cmd.KeepTitles(unmade)
 			}
-			return d.unlessRepeated(ctx, cmd, err)
+			return d.unlessRepeated(ctx, cmd, ofTitles, err)
 		})
 		switch {
 		case api.HasStatus(err, http.StatusPreconditionFailed):
@@ -145,18 +145,18 @@ func isRefusedByState(err error) bool {
 	return slices.ContainsFunc(statuses, func(status int) bool { return api.HasStatus(err, status) })
 }
 
-// unlessRepeated passes on the refusal of a change of titles, unless an earlier attempt under the request's key has
+// unlessRepeated passes on the refusal of a change, unless an earlier attempt under the request's key has
 // made it. A promotion, for one, finds nothing staged the second time. The command then only fetches the first result.
-func (d *decider) unlessRepeated(ctx context.Context, cmd *ledger.Command, refused error) error {
+func (d *decider) unlessRepeated(ctx context.Context, cmd *ledger.Command, subject string, refused error) error {
 	c := callerOf(ctx)
 	if c == nil || c.keyed == nil || !isRefusedByState(refused) {
 		return refused
 	}
-	once, _ := c.keyed.nextOnce(ofTitles)
+	once, _ := c.keyed.nextOnce(subject)
 	if _, made, err := d.Ledger.ResultOf(once); !made {
 		return cmp.Or(err, refused)
 	}
-	*cmd = ledger.Command{Once: []byte(ofTitles)}
+	*cmd = ledger.Command{Once: []byte(subject)}
 	return nil
 }
 
@@ -208,7 +208,7 @@ func (d *decider) submit(ctx context.Context, work func(*ledger.Command) error) 
 
 // workOut outwaits an election, since a majority was there when the request was let in.
 func (d *decider) workOut(ctx context.Context, work func(*ledger.Command) error) (cmd ledger.Command, _ error) {
-	if ctx.Err() != nil {
+	if checkClient(ctx) != nil {
 		return cmd, errGone
 	}
 	catchingUp, cancel := context.WithTimeout(ctx, commitTimeout)
@@ -232,7 +232,8 @@ const ofTitles = "titles"
 // commitFor commits one of a request's commands, at most once for all of the request's repeats. A request whose
 // commands come in any order, as an import's do, names the subject of each in its Once.
 func (d *decider) commitFor(ctx context.Context, cmd ledger.Command) (*ledger.Result, error) {
-	ctx = commit.Provided(ctx, ctx.Err) // a further attempt must find its result, even if that revoked the token
+	request := ctx
+	ctx = commit.Provided(ctx, func() error { return checkClient(request) }) // a further attempt must find its result, even if that revoked the token
 	c := callerOf(ctx)
 	if c == nil || c.keyed == nil {
 		cmd.Once = nil
@@ -242,6 +243,7 @@ func (d *decider) commitFor(ctx context.Context, cmd ledger.Command) (*ledger.Re
 	if subject == "" && len(cmd.Edits)+len(cmd.Delete) > 0 {
 		subject = ofTitles
 	}
+	c.keyed.hasSent.Store(true)
 	var count func()
 	cmd.Once, count = c.keyed.nextOnce(subject)
 	result, err := d.Commit.Commit(ctx, cmd)

@@ -15,6 +15,7 @@ import (
 	"io"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
@@ -53,6 +54,8 @@ type keyedRequest struct {
 	content hash.Hash // of the method, the URL, its keys and as much of the body as has been read
 	// onAnswer, if set, is told whether the caller gets this attempt's answer, and not that of one which ran beside it.
 	onAnswer func(own bool)
+
+	hasSent atomic.Bool // a command
 
 	mu sync.Mutex
 	// applied counts the request's commands so far, by their subject.
@@ -112,7 +115,9 @@ func (h *Handler) serveOnce(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	held := &heldAnswer{ResponseWriter: w, status: http.StatusOK}
-	h.mux.ServeHTTP(held, r)
+	ctx, end := k.outliveClient(r.Context(), h.Life)
+	defer end()
+	h.mux.ServeHTTP(held, r.WithContext(ctx))
 	if held.mayHaveChanged() {
 		h.keepAnswer(r, k, held)
 	}

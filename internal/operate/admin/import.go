@@ -208,16 +208,16 @@ func (h *importHandler) listPrefix(ctx context.Context, prefix string) (catalog.
 	return catalog.FromPrefix(prefix, locations)
 }
 
-// runImport runs an import and ends it. It probes no further once the caller's token is revoked.
+// runImport runs an import and ends it. It probes no further once the caller has gone, or its token is revoked.
 func (h *importHandler) runImport(ctx context.Context, im *importer.Import, progress func(api.ImportProgress)) (api.ImportResult, error) {
 	defer im.End()
 	if c := callerOf(ctx); c.keyed != nil && im.Reencode {
 		im.Salt = fmt.Sprintf("%.8x", c.keyed.derive("salt", c.keyed.content.Sum(nil), im.Place()))
 	}
-	ctx, stop := context.WithCancelCause(ctx)
+	running, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
-	result, err := im.Run(ctx, func(state api.ImportProgress) {
-		if err := h.checkCaller(callerOf(ctx)); err != nil {
+	result, err := im.Run(running, func(state api.ImportProgress) {
+		if err := cmp.Or(checkClient(ctx), h.checkCaller(callerOf(ctx))); err != nil {
 			stop(err)
 		}
 		progress(state)

@@ -203,7 +203,7 @@ func (h *importHandler) startImport(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	// A hang-up shows only once the body is read, and the barrier gives it the time.
-	if err := h.authorizeAfresh(r); err != nil || r.Context().Err() != nil {
+	if err := h.authorizeAfresh(r); err != nil || checkClient(r.Context()) != nil {
 		im.End()
 		h.refuse(w, r, cmp.Or[error](err, errGone))
 		return

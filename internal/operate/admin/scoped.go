@@ -187,7 +187,7 @@ func (h *tokenHandler) revokeToken(r *http.Request) (api.NamedTokens, error) {
 	_, err := h.decide(r.Context(), func(cmd *ledger.Command) error {
 		role := h.restOnName(cmd, name)
 		if role == "" {
-			return refusal(http.StatusNotFound, "there is no token named %.100q", name)
+			return h.unlessRepeated(r.Context(), cmd, "", refusal(http.StatusNotFound, "there is no token named %.100q", name))
 		}
 		cmd.Settings = append(cmd.Settings, ledger.Setting{Name: namedSetting(role, name)})
 		return nil

@@ -1,0 +1,98 @@
+package admin
+
+import (
+	"context"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/wick-cluster/wick/internal/known"
+	"github.com/wick-cluster/wick/internal/ledger"
+	"github.com/wick-cluster/wick/internal/operate/api"
+)
+
+// lateResult lets something happen between the first command's commit and its result.
+type lateResult struct {
+	Committer
+	meanwhile func()
+}
+
+func (l *lateResult) Commit(ctx context.Context, cmd ledger.Command) (*ledger.Result, error) {
+	result, err := l.Committer.Commit(ctx, cmd)
+	if meanwhile := l.meanwhile; meanwhile != nil {
+		l.meanwhile = nil
+		meanwhile()
+	}
+	if ctx.Err() != nil {
+		return nil, ctx.Err()
+	}
+	return result, err
+}
+
+func TestARepeatGetsTheAnswerThatItsClientDidNotWaitFor(t *testing.T) {
+	for _, change := range []struct {
+		route, body, later string
+		status             int
+	}{
+		{"PUT /titles/new", `{"duration": 10}`, "DELETE /titles/new", http.StatusCreated},
+		{"PUT /titles/film", `{"duration": 20, "replace": true}`, "DELETE /titles/film", http.StatusOK},
+		{"PATCH /titles/film", `{"withdrawn": true}`, "DELETE /titles/film", http.StatusOK},
+		{"POST /catalog?base=/library", "id,source\nnew,new.mp4\n", "DELETE /titles/new", http.StatusOK},
+		{"POST /tokens/new", "", "GET /tokens", http.StatusOK},
+		{"DELETE /tokens/old", "", "GET /tokens", http.StatusOK},
+	} {
+		f := newFollower(t)
+		f.mustImport(t, "id,duration\nfilm,10\n")
+		f.mustSend(t, "POST /tokens/old", "")
+		ctx, hangUp := context.WithCancel(t.Context())
+		f.handler.Commit = &lateResult{f, hangUp}
+		first, place := f.request(ctx, change.route, strings.NewReader(change.body)), f.place(t)
+		first.Header.Set(api.IdempotencyHeader, "one")
+		first.Header.Set(api.PlaceHeader, place)
+		f.handler.ServeHTTP(httptest.NewRecorder(), first)
+
+		require.Equal(t, http.StatusOK, f.sendAt(t, f.place(t), change.later, "").Code)
+		repeat := f.sendWith(t, change.route, change.body, api.IdempotencyHeader, "one", api.PlaceHeader, place)
+		assert.Equal(t, change.status, repeat.Code, change.route)
+	}
+}
+
+// repeatMeanwhile gives the status of a repeat that follows another request, before the first attempt has its answer.
+func repeatMeanwhile(t *testing.T, f *follower, route, body, another string) (status int) {
+	headers := []string{api.IdempotencyHeader, "one", api.PlaceHeader, f.place(t)}
+	f.handler.Commit = &lateResult{f, func() {
+		require.Equal(t, http.StatusOK, f.sendAt(t, f.place(t), another, "").Code)
+		status = f.sendWith(t, route, body, headers...).Code
+	}}
+	f.sendWith(t, route, body, headers...)
+	return status
+}
+
+func TestTheRepeatOfARevocationThatIsUnderWaySucceeds(t *testing.T) {
+	f := newFollower(t)
+	f.mustSend(t, "POST /tokens/old", "")
+	require.Equal(t, http.StatusOK, repeatMeanwhile(t, f, "DELETE /tokens/old", "", "GET /tokens"))
+}
+
+func TestTheRepeatOfAnImportThatIsUnderWayIgnoresALaterChange(t *testing.T) {
+	status := repeatMeanwhile(t, newFollower(t), "POST /catalog", "id,duration\nfilm,10\n", "DELETE /titles/film")
+	known.Bug(t, `actual\s*: 412`, func(t require.TestingT) { require.Equal(t, http.StatusOK, status) })
+}
+
+func TestAKeyedChangeIsNotWorkedOutAgainAfterAHangUp(t *testing.T) {
+	f := newFollower(t)
+	f.mustImport(t, "id,duration\nfilm,10\n")
+	ctx, hangUp := context.WithCancel(t.Context())
+	f.onCommit.Store(new(func() {
+		hangUp()
+		f.mustSend(t, "PATCH /titles/film", `{"name": "Later"}`)
+	}))
+	first := f.request(ctx, "PATCH /titles/film", strings.NewReader(`{"name": "First"}`))
+	first.Header.Set(api.IdempotencyHeader, "one")
+	f.handler.ServeHTTP(httptest.NewRecorder(), first)
+	require.Equal(t, "Later", f.mustTitle(t, "film").Name)
+}
