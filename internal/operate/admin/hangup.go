@@ -3,9 +3,10 @@ package admin
 import (
 	"cmp"
 	"context"
+	"net/http"
 	"time"
 
-	"github.com/wick-cluster/wick/internal/sleep"
+	"github.com/wick-cluster/wick/internal/operate/api"
 )
 
 // A client that times out will repeat its request, and must then get the first attempt's answer. So a request with an
@@ -17,20 +18,28 @@ const lingerLimit = 2 * time.Minute
 
 type clientKey struct{}
 
-// outliveClient gives the context for such a request. It ends with the node's life too.
-func (k *keyedRequest) outliveClient(client, life context.Context) (_ context.Context, end func()) {
+// serveToTheEnd serves such a request.
+func (h *Handler) serveToTheEnd(w http.ResponseWriter, r *http.Request, k *keyedRequest) {
+	if operation := h.operationOf(r); operation == api.RestoreBackup.Operation || operation == api.Reopen.Operation {
+		h.mux.ServeHTTP(w, r) // these go on sending commands too
+		return
+	}
+	client := r.Context()
 	ctx, cancel := context.WithCancel(context.WithValue(context.WithoutCancel(client), clientKey{}, client))
+	defer cancel()
 	stopWatching := context.AfterFunc(client, func() {
 		defer cancel()
-		if k.hasSent.Load() {
-			defer context.AfterFunc(life, cancel)()
-			sleep.For(ctx, lingerLimit)
+		if !k.hasSent.Load() {
+			return
+		}
+		select {
+		case <-ctx.Done():
+		case <-h.Life.Done():
+		case <-time.After(lingerLimit):
 		}
 	})
-	return ctx, func() {
-		stopWatching()
-		cancel()
-	}
+	defer stopWatching()
+	h.mux.ServeHTTP(w, r.WithContext(ctx))
 }
 
 // checkClient fails once a request's context has ended, or its client has hung up.

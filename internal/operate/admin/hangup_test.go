@@ -6,10 +6,12 @@ import (
 	"net/http/httptest"
 	"strings"
 	"testing"
+	"testing/synctest"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/known"
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/operate/api"
@@ -95,4 +97,32 @@ func TestAKeyedChangeIsNotWorkedOutAgainAfterAHangUp(t *testing.T) {
 	first.Header.Set(api.IdempotencyHeader, "one")
 	f.handler.ServeHTTP(httptest.NewRecorder(), first)
 	require.Equal(t, "Later", f.mustTitle(t, "film").Name)
+}
+
+// slowDrain is a roster whose caller hangs up while a drain is made.
+type slowDrain struct {
+	Roster
+	hangUp func()
+	drains int
+}
+
+func (s *slowDrain) Drain(ctx context.Context, _ member.ID) error {
+	s.drains++
+	s.hangUp()
+	synctest.Wait()
+	return ctx.Err()
+}
+
+func TestADrainIsMadeOnceThoughItsClientHangsUp(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFollower(t)
+		ctx, hangUp := context.WithCancel(t.Context())
+		nodes := &slowDrain{hangUp: hangUp}
+		f.handler.Roster, f.handler.Life = nodes, t.Context()
+		first := f.request(ctx, "PUT /nodes/n3/drain", http.NoBody)
+		first.Header.Set(api.IdempotencyHeader, "one")
+		f.handler.ServeHTTP(httptest.NewRecorder(), first)
+		require.Equal(t, http.StatusOK, f.sendWith(t, "PUT /nodes/n3/drain", "", api.IdempotencyHeader, "one").Code)
+		require.Equal(t, 1, nodes.drains)
+	})
 }

@@ -2,12 +2,14 @@ package admin
 
 import (
 	"bytes"
+	"cmp"
 	"compress/flate"
 	"context"
 	"crypto/aes"
 	"crypto/cipher"
 	"crypto/hmac"
 	"crypto/sha256"
+	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -80,6 +82,23 @@ func (k *keyedRequest) nextOnce(about string) (once []byte, count func()) {
 	return k.derive("command", k.content.Sum(nil), about, k.applied[about]), count
 }
 
+// firstPlace gives the place that a request names. If it has none, all attempts under its key get the index at which
+// the first arrived.
+func (d *decider) firstPlace(ctx context.Context, arrived member.LogIndex) (member.LogIndex, error) {
+	c := callerOf(ctx)
+	if c.keyed == nil || c.place != 0 {
+		return cmp.Or(c.place, arrived), nil
+	}
+	first, err := d.Commit.Commit(ctx, ledger.Command{
+		Once: c.keyed.derive("place", c.keyed.content.Sum(nil)), Answer: binary.AppendUvarint(nil, uint64(arrived)),
+	})
+	if err != nil {
+		return 0, outcomeUnknown(err)
+	}
+	place, _ := binary.Uvarint(first.Answer)
+	return member.LogIndex(place), nil
+}
+
 // keptAnswer is what the ledger holds of an answer.
 type keptAnswer struct {
 	Request     []byte `json:"request"` // its hash
@@ -115,9 +134,7 @@ func (h *Handler) serveOnce(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	held := &heldAnswer{ResponseWriter: w, status: http.StatusOK}
-	ctx, end := k.outliveClient(r.Context(), h.Life)
-	defer end()
-	h.mux.ServeHTTP(held, r.WithContext(ctx))
+	h.serveToTheEnd(held, r, k)
 	if held.mayHaveChanged() {
 		h.keepAnswer(r, k, held)
 	}

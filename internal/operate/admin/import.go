@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"encoding/binary"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -13,8 +12,6 @@ import (
 	"strings"
 
 	"github.com/wick-cluster/wick/internal/bucket"
-	"github.com/wick-cluster/wick/internal/cluster/member"
-	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/operate/admin/importer"
 	"github.com/wick-cluster/wick/internal/operate/api"
 	"github.com/wick-cluster/wick/internal/operate/catalog"
@@ -103,19 +100,12 @@ func (h *importHandler) readImport(w http.ResponseWriter, r *http.Request) (*imp
 // resume gives all attempts at an import that has a key, and no place, the place of the first. A repeat may commit
 // the same rows in other groups, which the ledger takes for new commands. They must undo nothing that came between.
 func (h *importHandler) resume(ctx context.Context, im *importer.Import) error {
-	c := callerOf(ctx)
-	if c.keyed == nil || c.place != 0 || im.DryRun {
+	if im.DryRun {
 		return nil
 	}
-	first, err := h.Commit.Commit(ctx, ledger.Command{
-		Once: c.keyed.derive("place", c.keyed.content.Sum(nil)), Answer: binary.AppendUvarint(nil, uint64(im.Place())),
-	})
-	if err != nil {
-		return outcomeUnknown(err)
-	}
-	place, _ := binary.Uvarint(first.Answer)
-	im.Resume(member.LogIndex(place))
-	return nil
+	place, err := h.firstPlace(ctx, im.Place())
+	im.Resume(place)
+	return err
 }
 
 // readRows holds the most memory that each step could take before it takes it.

@@ -73,10 +73,21 @@ func forcesRemoval(r *http.Request) bool {
 	return r.Method == http.MethodDelete && r.URL.Query().Get("force") == "1"
 }
 
-func (h *nodeHandler) changeRoster(r *http.Request, change func(context.Context) error) error {
+func (h *nodeHandler) changeRoster(r *http.Request, change func(context.Context) error) (err error) {
 	ctx, cancel := context.WithTimeout(r.Context(), commitTimeout)
 	defer cancel()
-	err := change(roster.AskedAt(ctx, callerOf(ctx).place))
+	c := callerOf(ctx)
+	place := c.place
+	if c.keyed != nil {
+		if h.operationOf(r) != api.RemoveNode.Operation { // which nobody can undo, since no id is used twice
+			place, err = h.firstPlace(ctx, h.Ledger.Applied())
+		}
+		if err != nil {
+			return err
+		}
+		c.keyed.hasSent.Store(true)
+	}
+	err = change(roster.AskedAt(ctx, place))
 	if errors.Is(err, roster.ErrOvertaken) {
 		return api.ErrOvertaken
 	}
