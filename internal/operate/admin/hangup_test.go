@@ -114,8 +114,8 @@ func (s *slowDrain) Drain(ctx context.Context, _ member.ID) error {
 }
 
 func TestADrainIsMadeOnceThoughItsClientHangsUp(t *testing.T) {
+	f := newFollower(t) // its sockets would keep a bubble from ever coming to rest
 	synctest.Test(t, func(t *testing.T) {
-		f := newFollower(t)
 		ctx, hangUp := context.WithCancel(t.Context())
 		nodes := &slowDrain{hangUp: hangUp}
 		f.handler.Roster, f.handler.Life = nodes, t.Context()
