@@ -29,7 +29,7 @@ const (
 )
 
 var (
-	// writtenDates are dates under any heading.
+	// writtenDates are dates under any heading. The first is that of ISO 8601.
 	writtenDates = compileAll(
 		`\b(?P<y>\d{4})[-./年](?P<m>\d\d?)[-./月](?P<d>\d\d?)`+restPattern,
 		`\b(?P<y>\d{4})[- ]`+monthPattern+`[- ]`+dayPattern+restPattern,
@@ -57,6 +57,7 @@ var (
 		`^`+fullYearPattern+`[- ]?(?P<m>[qhw]\d\d?)\b`,
 		`^`+fullYearPattern+`[年년] ?(?P<m>\d\d?)[月월]`,
 	)
+	isoMoment    = regexp.MustCompile(`^\d{4}-\d\d-\d\d([t ]\d\d:[-+\d:.z]+)?$`)
 	fullYear     = regexp.MustCompile(`\b\d{4}\b`)
 	clockAndZone = regexp.MustCompile(`(\d\d?:\d\d(?::\d\d)?)(?:\.\d+)? ?(?:([ap]m)\b|uhr|h\b)? ?(?:(?:gmt|utc)? ?([-+])(\d\d?):?(\d\d)?\b|[(\[]?(\pL+))?`)
 
@@ -113,6 +114,17 @@ type dateReading struct {
 	isGuess bool
 	// isSecond says that another date comes before it in the cell.
 	isSecond bool
+}
+
+// formsFor spares the commonest cells a search for all writtenDates, since a catalogue can have millions.
+func formsFor(cell string) []*regexp.Regexp {
+	switch {
+	case strings.Trim(cell, "0123456789") == "":
+		return nil
+	case isoMoment.MatchString(cell):
+		return writtenDates[:1]
+	}
+	return writtenDates
 }
 
 // readDates looks for each of the forms in a cell, which is in lower case.

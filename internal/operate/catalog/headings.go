@@ -72,7 +72,9 @@ var (
 		`(subtitles?|(closed )?captions?|cc|audio description|dubs?|transcripts?|comments?|ping|likes|ratings?|sharing|embed(ding)?|autoplay|chat|downloads?|ads?|moneti[sz]ation|` +
 		`trailer|poster|artwork|thumbnail|intro|credits|hdr?|uhd|4 ?k|3 ?d) )`)
 	// numberHeading is that of numbers which are no dates, though they may look so.
-	numberHeading = regexp.MustCompile(`\b(id|no|number|code|sku|version|fee|cost|price|count|views|frame|rating|score)$`)
+	numberHeading = regexp.MustCompile(`\b(id|no|number|code|sku|version|fee|cost|price|count|views|frame|rating|score|(published|released) by|viewers|credits)$`)
+	// paperworkHeading says when a record was touched, even that of a licence.
+	paperworkHeading = regexp.MustCompile(`\b(created|added|updated|modified|acquired|signed|checked|verified)( at| on| date)?$`)
 
 	wordInCamelCase = regexp.MustCompile(`(\p{Ll})(\p{Lu})|(\p{Lu})(\p{Lu}\p{Ll})`)
 )

@@ -89,7 +89,7 @@ func meaningOfDates(heading string) dateMeaning {
 		return endDate
 	case availableFrom.MatchString(heading), fromHeading.MatchString(heading):
 		return startDate
-	case periodHeading.MatchString(heading):
+	case periodHeading.MatchString(heading) && !paperworkHeading.MatchString(heading):
 		return endDate
 	case startHeading.MatchString(heading):
 		return startDate
@@ -144,7 +144,7 @@ func (c *ignoredColumn) datesIn(text string, now time.Time) []dateReading {
 	if isCode || !strings.ContainsAny(text, "0123456789") {
 		return nil
 	}
-	readings := readDates(writtenDates, text, now)
+	readings := readDates(formsFor(text), text, now)
 	if c.isTime && len(readings) == 0 {
 		readings = append(readDates(vagueDates, text, now), readCount(text)...)
 	}

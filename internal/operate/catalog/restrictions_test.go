@@ -151,6 +151,7 @@ func TestTheUsualColumnsOfAnExportAreOnlyIgnored(t *testing.T) {
 	columns := []string{
 		"year=1999", "startYear=1999", "Release Year=1999", "rating=PG-13", "rating=7.5/10", "Rating=4.5.10", "Age restricted=yes", "featured=no", "Public domain=no",
 		"4K available=no", "Closed captions available=no", "embedding_enabled=false", "ping_status=closed", "Monetization status=off", "credits_start=5400",
+		"license_updated_at=2001-03-01", "published_by=4711", "live_viewers=50000",
 		"sequel=12 Monkeys 1995", "slug=match-2001-03-01", "url=https://example.com/2001/03/01/a", "original_file=2001-03-01.mov", "tags=news, 2001-03-01",
 	}
 	for _, heading := range []string{
