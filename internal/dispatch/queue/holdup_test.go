@@ -160,6 +160,30 @@ func TestStartsRankAsHighAfterAnOutageOfEveryWorkerAsBefore(t *testing.T) {
 	}
 }
 
+func TestStartsThatComeJustBeforeTheSlotsRankAsStarts(t *testing.T) {
+	for name, begin := range map[string]func() *rig{
+		"no worker has reported yet": func() *rig { return newTerm(t, 3, 16) },
+		"every disk is stalled": func() *rig {
+			r := newRig(t, 3, 16)
+			r.fault = "disk stalled"
+			r.pass(5 * time.Second)
+			r.fault = ""
+			return r
+		},
+	} {
+		r := begin()
+		for _, title := range []string{"a", "b", "c"} {
+			r.ask(1, need(key(title, 0)))
+		}
+		require.Empty(t, r.grants, name)
+		r.pass(300 * time.Millisecond)
+		require.GreaterOrEqual(t, len(r.grants), 3, name)
+		for _, grant := range r.grants {
+			require.Equal(t, media.Start, grant.Message.Terms.Priority, name)
+		}
+	}
+}
+
 func TestANewCoordinatorLearnsWhoPlaysOnUnsaved(t *testing.T) {
 	r := newRig(t, 3, 8)
 	r.disk.Fault = "disk full"

@@ -83,6 +83,7 @@ type Queue struct {
 	builders   map[string]int
 	hosts      map[member.ID]string // of every member
 	slots      int                  // of the workers that are usable
+	present    int                  // the slots of those, and of the workers that only a fault keeps from it
 	load       [tiers]int           // slots that leases ask for
 	holders    []*holder            // the members that have been heard in this epoch
 	disks      room.Outlook
@@ -200,7 +201,7 @@ func (q *Queue) Tick(now time.Time) inbox.Pulse {
 		}
 	}
 	q.hedges = min(hedgeBurst, q.hedges+hedgeShare)
-	q.refill(elapsed)
+	q.refill(now, elapsed)
 	q.unpark(now, &q.parked)
 	q.unpark(now, &q.following)
 	q.runs.expire(now)

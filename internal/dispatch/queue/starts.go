@@ -155,11 +155,12 @@ func (q *Queue) payForStart(now time.Time, a *inbox.Ask, w *want) bool {
 	}
 	price := q.segmentPrice(a.Key, a.Facts)
 	w.urgency = mayBeUrgent
-	switch left := q.allowed() - q.spent; {
+	allowed := q.allowed(now)
+	switch left := allowed - q.spent; {
 	case q.spare() > 0:
-	case left > q.allowed()*2/3:
+	case left > allowed*2/3:
 		q.spent += media.MaxWidth * price
-	case left > q.allowed()/3, left > 0 && w.newcomer, left > -q.allowed() && w.newcomer && a.Viewer != 0:
+	case left > allowed/3, left > 0 && w.newcomer, left > -allowed && w.newcomer && a.Viewer != 0:
 		q.spent, w.urgency = q.spent+price, notUrgent
 	case w.newcomer && a.Viewer == 0:
 		w.due = w.due.Add(q.crawlerDelay())
@@ -184,13 +185,21 @@ func (q *Queue) spare() int {
 	return q.slots/2 - q.load[media.Start] - q.load[media.Playback] - media.MaxWidth*len(q.waiting[media.Start])
 }
 
-func (q *Queue) allowed() time.Duration { return allowedBurst * time.Duration(q.slots) }
+// allowed is the whole allowance. A request is ranked only once, so this counts the slots that may be in service a
+// moment later: those of workers with a fault, and a guess for the members that a new coordinator has yet to hear.
+func (q *Queue) allowed(now time.Time) time.Duration {
+	slots := q.present
+	if now.Sub(q.born) < suspectAfter {
+		slots += max(0, len(q.hosts)-len(q.workers)) * max(media.MaxWidth, q.present/max(1, len(q.workers)))
+	}
+	return allowedBurst * time.Duration(slots)
+}
 
 // refill pays back what starts have spent. The queue counts that, and not what is left, so that slots which
 // return from an outage bring their share of the allowance with them. That is just when many starts come at once.
-func (q *Queue) refill(elapsed time.Duration) {
+func (q *Queue) refill(now time.Time, elapsed time.Duration) {
 	share := min(max(q.admission.Unbooked(), leastAllowed), mostAllowed)
-	q.spent = min(q.spent, 2*q.allowed()) // the slots that are left owe nothing for those that have gone
+	q.spent = min(q.spent, 2*q.allowed(now)) // the slots that are left owe nothing for those that have gone
 	q.spent = max(0, q.spent-scale(elapsed, share*float64(q.slots)))
 }
 

@@ -15,6 +15,7 @@ type worker struct {
 	usable     bool
 	counted    int      // its share of the queue's slots
 	worth      float64  // and of its reference slots
+	present    int      // and of those that are present
 	offers     []string // the builds that it is counted for
 	id         member.ID
 	index      int     // among the queue's workers
@@ -74,8 +75,12 @@ func (q *Queue) assess(now time.Time, w *worker) {
 		w.falteredAt = now
 	}
 	slots, offers := 0, []string(nil)
-	willing := w.report.Slots > 0 && w.report.Presence == wire.Staying
-	w.usable = willing && now.Sub(w.heard) < suspectAfter && w.fault(now) == ""
+	present := 0
+	if w.report.Presence == wire.Staying && now.Sub(w.heard) < suspectAfter {
+		present = w.report.Slots
+	}
+	q.present, w.present = q.present+present-w.present, present
+	w.usable = present > 0 && w.fault(now) == ""
 	if w.usable {
 		slots, offers = w.report.Slots, w.report.Builds
 	} else {

@@ -23,6 +23,8 @@ func (waiter *Waiter) lastCall() time.Time { return waiter.arrived.Add(lastCallA
 //     would end its playback, so it waits for a slow majority, and for room on the disks.
 //   - A newcomer was promised an answer in time, so it is refused whatever holds it up. If that is only its own
 //     encode, it gets encodeGrace more, and a player that would skip the segment is not refused for it.
+//   - A request that may be either is taken for a viewer who is watching, unless it came when the majority was gone.
+//     Nobody was promised more than a refusal in time then.
 //   - Once the promised time has passed anyway, a newcomer that would skip the segment, or that reached this table
 //     late, is treated like a viewer who is watching.
 func (t *Table) refusal(now time.Time, waiter *Waiter) error {
@@ -41,6 +43,8 @@ func (t *Table) refusal(now time.Time, waiter *Waiter) error {
 		return w.failure
 	case late >= wire.SlightHoldUp && betterServedLate:
 		return nil
+	case waiter.inOutage && waiter.Starts && !waiter.newcomer():
+		return ErrNoMajority
 	case unwatched && t.view.Room.Refusal != "":
 		return fmt.Errorf("%w: %s", ErrNoWorker, t.view.Room.Refusal)
 	case waiter.newcomer() && mayBeHeldUp:

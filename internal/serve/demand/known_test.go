@@ -43,6 +43,16 @@ func TestASeekToJustAfterASavedSegmentIsRefusedInTime(t *testing.T) {
 	})
 }
 
+func TestAResumeJustAfterASavedSegmentGetsNoUnsavedBytes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, _ := newEncodingRig(t, full)
+		resume := request()
+		resume.Key.Title, resume.Viewer, resume.Admitted = "warm", 7, time.Now()
+		outcome, _ := r.Await(t.Context(), resume)
+		known.Bug(t, "Should be false", func(t require.TestingT) { require.False(t, outcome.Unsaved) })
+	})
+}
+
 func TestAStartOfAPlayerThatSkipsIsAnsweredInTime(t *testing.T) {
 	answered := answeredInTime(demand.Hint{Skips: true}, demand.Surroundings{}, goesOn)
 	known.Bug(t, "Should be true", func(t require.TestingT) { require.True(t, answered) })

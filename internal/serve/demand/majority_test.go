@@ -103,3 +103,19 @@ func TestAWatcherOutwaitsANewLeadersFirstCommit(t *testing.T) {
 	p.Tick(p.now.Add(time.Second / 2))
 	require.ErrorIs(t, *answer, demand.ErrNoMajority, "once that leader has gone")
 }
+
+func TestWhatMayBeASeekIsAnsweredInTimeThoughTheMajorityReturnsMeanwhile(t *testing.T) {
+	p := newAdmissionRig(wire.View{})
+	p.pass(time.Second)
+	for end := p.now.Add(4 * time.Second); p.now.Before(end); p.Tick(p.now) {
+		p.now = p.now.Add(demand.TickEvery)
+	}
+	var ofSeek, ofWatcher error
+	seek, watcher := request(), watching()
+	seek.Arrived, watcher.Arrived = p.now, p.now
+	p.Await(p.now, seek, demand.Surroundings{Follows: true}, func(_ demand.Outcome, err error) { ofSeek = err })
+	p.Await(p.now, watcher, demand.Surroundings{Follows: true}, func(_ demand.Outcome, err error) { ofWatcher = err })
+	p.pass(2900 * time.Millisecond)
+	require.ErrorIs(t, ofSeek, demand.ErrNoMajority)
+	require.NoError(t, ofWatcher)
+}

@@ -84,3 +84,14 @@ func TestANodeThatPausesTwiceBeforeItReadsItsLinkRefusesNobodyWhoIsWatching(t *t
 		})
 	}
 }
+
+func TestARequestThatCameDuringANodesOwnPauseWaitsOn(t *testing.T) {
+	p, r := newAdmissionRig(wire.View{}), request()
+	p.pass(time.Second)
+	p.now = p.now.Add(5 * time.Second)
+	r.Arrived = p.now
+	var answer error
+	p.Await(p.now, r, demand.Surroundings{Follows: true}, func(_ demand.Outcome, err error) { answer = err })
+	p.pass(5 * time.Second)
+	require.NoError(t, answer)
+}

@@ -201,6 +201,7 @@ func (t *Table) join(now time.Time, request wire.Request, r Request, follows boo
 		mayHavePlayed: r.Viewer != 0 && r.Key.Index > 0 && r.Arrived.Sub(r.Admitted) >= UnsavedAfter,
 	}
 	waiter.follows = follows || t.mayHavePlayedOnFullDisks(now, r, waiter)
+	waiter.inOutage = t.majorityIsGone(now, waiter) && !t.pauses.endsAt(now)
 	w.waiters = append(w.waiters, waiter)
 	return waiter
 }

@@ -127,6 +127,7 @@ type Waiter struct {
 	leaps    bool // as in Surroundings
 	skips    bool // its player would not ask again
 	probes   bool // it wants only the headers
+	inOutage bool // it came when the majority was known to be gone
 	viewer   wire.ViewerID
 	wait     *wait
 	arrived  time.Time
