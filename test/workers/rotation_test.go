@@ -44,7 +44,9 @@ func sleepThroughARotation(t *testing.T, c *rig.Cluster, then func()) (said func
 	for _, n := range c.Nodes {
 		n.Start()
 	}
-	c.Coordinator()
+	for _, n := range c.Nodes {
+		rig.Await(t, "every node is up", func() bool { return n.Ready() && n.Status().NodesUp == len(c.Nodes) })
+	}
 	rig.Run(t, rig.Binary(t), "secret", "rotate", "--cluster", filepath.Join(c.Dir, local.ClusterFileName))
 	then()
 
