@@ -154,14 +154,15 @@ func drain(cmd *cobra.Command, client *api.Client, ids []string) error {
 		if err != nil {
 			return err
 		}
-		copies, leases := 0, 0
+		copies, leases, unrecorded := 0, 0, false
 		for _, n := range cluster.Nodes {
 			if slices.Contains(ids, n.ID) {
 				copies, leases = copies+int(n.Copies), leases+n.Leases
+				unrecorded = unrecorded || n.Unrecorded
 			}
 		}
 		most = max(most, copies)
-		if copies == 0 && leases == 0 && cluster.Partial == "" {
+		if copies == 0 && leases == 0 && !unrecorded && cluster.Partial == "" {
 			bar.show(most, most)
 			return nil
 		}

@@ -24,3 +24,14 @@ func (l *Ledger) AwaitedTitles(node member.ID) string {
 	f.number()
 	return string(f.rest)
 }
+
+const bequeathsPrefix = "bequeaths/"
+
+// Bequeathing says whether a node has survivors, all of which a drain can move.
+func Bequeathing(node member.ID, on bool) Setting { return Switch(bequeathsPrefix+node.String(), on) }
+
+// Bequeaths reads that setting.
+func (l *Ledger) Bequeaths(node member.ID) bool {
+	_, on := l.Setting(bequeathsPrefix + node.String())
+	return on
+}

@@ -192,7 +192,7 @@ func (h *statusHandler) nodes(overview wire.Overview) []api.Node {
 			Member: clusterfile.Describe(m),
 			Up:     overview.View.Up.Has(m.ID), Slots: state.Slots, Busy: byClass(state.Running), Leases: state.Leases,
 			Cost: state.Cost, Copies: h.Ledger.Held(m.ID), Draining: draining, Reads: int(h.Ledger.Reads(m.ID)),
-			Fault: state.Fault, Notice: state.Notice, DiskTight: state.Tight, Stored: state.Stored,
+			Fault: state.Fault, Notice: state.Notice, DiskTight: state.Tight, Stored: state.Stored, Unrecorded: h.Ledger.Bequeaths(m.ID),
 		})
 	}
 	return nodes

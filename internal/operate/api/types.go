@@ -152,18 +152,20 @@ type Member struct {
 // Node is a member and its state.
 type Node struct {
 	Member
-	Up        bool    `json:"up"`
-	Slots     int     `json:"slots"`
-	Busy      ByClass `json:"busy"`   // slots in use
-	Copies    uint64  `json:"copies"` // saved segments that it holds
-	Reads     int     `json:"reads_version"`
-	Draining  bool    `json:"draining,omitempty"`
-	Leases    int     `json:"leases"`
-	Cost      float64 `json:"cost"`                   // time that its encodes take, over their list price
-	Fault     string  `json:"fault,omitempty"`        // why it gets no work
-	Notice    string  `json:"notice,omitempty"`       // why it lacks an encoder
-	DiskTight bool    `json:"disk_tight,omitempty"`   // too full for prewarm
-	Stored    uint64  `json:"stored_bytes,omitempty"` // of its copies, spare ones too
+	Up       bool    `json:"up"`
+	Slots    int     `json:"slots"`
+	Busy     ByClass `json:"busy"`   // slots in use
+	Copies   uint64  `json:"copies"` // saved segments that it holds
+	Reads    int     `json:"reads_version"`
+	Draining bool    `json:"draining,omitempty"`
+	// Unrecorded says that a drain would also move copies of revisions that a recovery lost, which are not counted.
+	Unrecorded bool    `json:"unrecorded,omitempty"`
+	Leases     int     `json:"leases"`
+	Cost       float64 `json:"cost"`                   // time that its encodes take, over their list price
+	Fault      string  `json:"fault,omitempty"`        // why it gets no work
+	Notice     string  `json:"notice,omitempty"`       // why it lacks an encoder
+	DiskTight  bool    `json:"disk_tight,omitempty"`   // too full for prewarm
+	Stored     uint64  `json:"stored_bytes,omitempty"` // of its copies, spare ones too
 }
 
 // Failure is a segment that could not be made.

@@ -127,6 +127,7 @@ func New(cfg Config) *Service {
 	peer.HandleCall(cfg.Net, sizesPath, s.serveSizes)
 	peer.HandleCall(cfg.Net, storedPath, s.serveStored)
 	peer.HandleCall(cfg.Net, lostPath, s.serveLost)
+	peer.HandleCall(cfg.Net, inheritPath, s.serveInherit)
 	peer.HandleCall(cfg.Net, checkPath, s.serveCheck)
 	return s
 }

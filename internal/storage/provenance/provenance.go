@@ -59,6 +59,11 @@ type Book struct {
 	mu      sync.Mutex
 	mark    *mark // nil if there is none; never modified
 	plans   map[media.TitleID]plan
+
+	changed chan struct{}
+	// inherited has the number of each name's last call of Inherit, of so many calls. Writing guards both.
+	inherited map[media.TitleID]uint64
+	inherits  uint64
 }
 
 type plan struct {
@@ -69,6 +74,7 @@ type plan struct {
 // Open reads a store's notes. Any that is missing or damaged leaves more unproven, never less.
 func Open(store *disk.Store, catalog Catalog, history func() member.History) *Book {
 	b := &Book{store: store, catalog: catalog, history: history, plans: map[media.TitleID]plan{}}
+	b.changed, b.inherited = make(chan struct{}, 1), map[media.TitleID]uint64{}
 	if m := new(mark); b.readChecked(historyNote, m) {
 		b.mark = m
 	}
@@ -212,7 +218,29 @@ func (b *Book) write(m mark) error {
 	for id, p := range b.plans {
 		b.plans[id] = plan{digest: p.digest}
 	}
+	select {
+	case b.changed <- struct{}{}:
+	default:
+	}
 	return nil
+}
+
+// Changed rings, for one listener, when other titles have become unproven or proven.
+func (b *Book) Changed() <-chan struct{} { return b.changed }
+
+// Inherit makes a name unproven, since another node's copy of it has just been stored here.
+func (b *Book) Inherit(name media.TitleID) error {
+	b.writing.Lock()
+	defer b.writing.Unlock()
+	m, err := b.begin()
+	b.inherits++
+	b.inherited[name] = b.inherits
+	if err != nil || m.isUnproven(name) {
+		return err
+	}
+	unproven := map[media.TitleID]bool{name: true}
+	maps.Copy(unproven, m.Unproven)
+	return b.write(mark{History: m.History, Unproven: unproven})
 }
 
 func (b *Book) readChecked(name string, into any) bool {
@@ -231,10 +259,19 @@ func (b *Book) writeChecked(name string, value any) error {
 // Review begins a walk over the whole store. If that completes, the caller passes to done the titles
 // that still have an unproven copy, and all others count as proven from then on.
 func (b *Book) Review() (done func(unrecorded map[media.TitleID]bool) error) {
-	history := b.history()
-	return func(unrecorded map[media.TitleID]bool) error {
+	b.writing.Lock()
+	history, inherits := b.history(), b.inherits
+	b.writing.Unlock()
+	return func(found map[media.TitleID]bool) error {
 		b.writing.Lock()
 		defer b.writing.Unlock()
+		unrecorded := map[media.TitleID]bool{}
+		maps.Copy(unrecorded, found)
+		for name, call := range b.inherited {
+			if call > inherits { // the walk may have missed it
+				unrecorded[name] = true
+			}
+		}
 		b.mu.Lock()
 		m, _ := b.current()
 		b.mu.Unlock()

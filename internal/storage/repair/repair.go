@@ -173,7 +173,7 @@ func (s *Service) Run(ctx context.Context) {
 	var parts sync.WaitGroup
 	defer parts.Wait()
 	for _, part := range []func(context.Context){
-		s.watch, s.scrub, s.sweep, s.recordSurvivors, s.eraseDeleted, s.spreadFresh,
+		s.watch, s.scrub, s.sweep, s.recordSurvivors, s.bequeathLost, s.eraseDeleted, s.spreadFresh,
 		s.makeRoom, s.tendArchive, s.searchArchive, s.scrubArchive, s.eraseLateUploads, s.recallWatched, s.cfg.Archive.Probe, s.cfg.Archive.KeepUses,
 	} {
 		parts.Go(func() { s.keepRunning(ctx, part) })

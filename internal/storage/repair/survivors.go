@@ -39,6 +39,7 @@ func (s *Service) recordSurvivors(ctx context.Context) {
 		}
 		select {
 		case <-changed:
+		case <-s.cfg.Copies.Provenance.Changed():
 		case <-time.After(rest):
 		case <-ctx.Done():
 			return
@@ -56,6 +57,7 @@ func (r *recorder) catchUp(ctx context.Context) error {
 	version := r.cfg.Ledger.CatalogVersion()
 	titles, fresh := map[media.TitleID]bool{}, false
 	var awaited []string
+	mayBequeath := true
 	for _, id := range r.cfg.Copies.Provenance.Survivors() {
 		title, known, err := r.cfg.Ledger.Title(id)
 		switch {
@@ -64,6 +66,7 @@ func (r *recorder) catchUp(ctx context.Context) error {
 		case !known:
 			if !r.cfg.Ledger.Deleted(id) {
 				awaited = append(awaited, string(id.Base()))
+				mayBequeath = mayBequeath && r.mayBequeath(id)
 			}
 		case r.cfg.Copies.Provenance.MadeBy(title):
 			titles[id], fresh = true, fresh || !r.tried[id]
@@ -87,7 +90,7 @@ func (r *recorder) catchUp(ctx context.Context) error {
 		return err
 	}
 	r.cfg.Copies.Announced(r.history)
-	return nil
+	return r.set(ctx, ledger.Bequeathing(r.cfg.Self, len(awaited) > 0 && mayBequeath))
 }
 
 // recordAll fails only if the ledger can't be changed. A copy that it can't record stays where it is.

@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
-	"github.com/wick-cluster/wick/internal/known"
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/media"
 	"github.com/wick-cluster/wick/internal/storage/copies/copiestest"
@@ -113,19 +112,34 @@ func TestABackupThatNamesTheWrongHoldersLosesNothing(t *testing.T) {
 
 // No import brings back the tracks of a lost --reencode, and a node that says it has survivors can't be drained.
 func TestALostRevisionHoldsUpNoDrainOnceItsTitleIsBack(t *testing.T) {
-	c := afterLoss(t, "a", "b", "c")
-	c.startAll()
-	noted := func() []byte {
-		through, _ := c.Ledger.Setting(ledger.SurvivorsPrefix + "n1")
-		return through
-	}
-	require.Eventually(t, func() bool { return noted() != nil }, patience, poll)
-	before := string(noted())
+	t.Parallel()
+	c := newCluster(t, "a", "b", "c", "d")
+	c.tune = func(cfg *repair.Config) { cfg.SweepAfter = poll }
 	plan := media.StandInPlan(copiestest.Length, media.StandIn{Burn: 1, BytesScale: 1})
-	plan.Named, plan.Salt = true, "another"
-	c.Apply(ledger.Command{Titles: []media.Title{{ID: c.segments[0].Key.Title.At(2), Plan: plan}}})
-	require.Eventually(t, func() bool { return string(noted()) != before }, patience, poll)
-	id := c.segments[0].Key.Title
-	require.Eventually(t, func() bool { return c.Ledger.AwaitedTitles(1) == string(id) }, patience, poll)
-	known.Bug(t, "Expected nil", func(t require.TestingT) { require.Nil(t, noted()) })
+	plan.Named, plan.Salt = true, "lost"
+	revision := media.Title{ID: c.segments[0].Key.Title.At(2), Plan: plan}
+	lost := copiestest.NewSegment(0, size)
+	lost.Key = revision.Key(lost.Key.Rendition, 0)
+	c.Hold(lost, 1, 2)
+	c.LoseLedger()
+	c.Import(copiestest.Length)
+	c.startAll()
+	require.Eventually(t, func() bool { return c.Ledger.Bequeaths(1) && c.Ledger.Bequeaths(2) }, patience, poll)
+
+	c.Drain(1)
+	c.Drain(2)
+	require.Eventually(t, func() bool { return c.Ledger.AwaitedTitles(1)+c.Ledger.AwaitedTitles(2) == "" }, patience, poll)
+	holds := func(id member.ID) bool {
+		_, err := c.Node(id).Store.Get(lost.Copy)
+		return err == nil
+	}
+	require.False(t, holds(1) || holds(2))
+	never(t, func() bool { return !holds(3) || !holds(4) }, 150*poll)
+
+	c.Apply(ledger.Command{Titles: []media.Title{revision}})
+	require.Eventually(t, func() bool {
+		_, saved, _ := c.Ledger.Record(lost.Key)
+		return saved
+	}, patience, poll)
+	require.ElementsMatch(t, []member.ID{3, 4}, c.Record(lost).Holders)
 }

@@ -222,13 +222,17 @@ func (r *Roster) decide(ctx context.Context, c change) (outcome, error) {
 }
 
 func (r *Roster) state(view wire.View) state {
+	var bequeathing []member.ID
 	unrecorded := map[member.ID]string{}
 	for _, id := range nodesUnder(r.Ledger, ledger.SurvivorsPrefix) {
 		unrecorded[id] = r.Ledger.AwaitedTitles(id)
+		if r.Ledger.Bequeaths(id) {
+			bequeathing = append(bequeathing, id)
+		}
 	}
 	return state{
 		members: r.Consensus.Members(), up: view.Up, joining: r.Consensus.Joining(), stopping: r.stopping(),
-		draining: nodesUnder(r.Ledger, ledger.DrainPrefix), unrecorded: unrecorded,
+		draining: nodesUnder(r.Ledger, ledger.DrainPrefix), unrecorded: unrecorded, bequeathing: bequeathing,
 		removed: Removed(r.Ledger), revoked: Revoked(r.Ledger),
 	}
 }

@@ -15,7 +15,8 @@ type state struct {
 	joining, stopping []member.ID // have no vote yet; have leave to stop
 	draining, removed []member.ID
 	revoked           []member.ID          // are among the removed too
-	unrecorded        map[member.ID]string // have copies that no drain would move, of these titles among others
+	unrecorded        map[member.ID]string // have copies with no record, of these titles among others
+	bequeathing       []member.ID          // are those of them whose drain moves such copies
 }
 
 func refuse(format string, args ...any) Refusal { return Refusal(fmt.Sprintf(format, args...)) }
@@ -59,6 +60,9 @@ func (s state) admit(newcomer member.Member) (member.Member, Refusal) {
 }
 
 func (s state) mayDrain(id member.ID) Refusal {
+	if slices.Contains(s.bequeathing, id) {
+		return s.maySpare(id)
+	}
 	titles, hasSurvivors := s.unrecorded[id]
 	if refusal := s.maySpare(id); refusal != "" || !hasSurvivors {
 		return refusal
@@ -102,6 +106,8 @@ func (s state) mayRemove(id member.ID, copies uint64, force bool) Refusal {
 		return refuse("%s is up, so its copies can move before it goes: remove it without force", id)
 	case !force && copies > 0:
 		return refuse("%s still holds %d copies: drain it first", id, copies)
+	case !force && slices.Contains(s.bequeathing, id):
+		return refuse("%s still holds copies from before a recovery: drain it first", id)
 	}
 	return ""
 }

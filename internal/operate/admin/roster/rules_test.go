@@ -77,3 +77,10 @@ func TestANodeWhoseCopiesHaveNoRecordsYetGoesOnlyByForce(t *testing.T) {
 	require.ErrorContains(t, s.mayRemove(4, 0, false), "from before a recovery")
 	require.Empty(t, s.mayRemove(5, 0, true))
 }
+
+func TestANodeWithALostRevisionIsDrainedBeforeItGoes(t *testing.T) {
+	s := cluster(t, 5, 1, 2, 3, 4)
+	s.unrecorded, s.bequeathing = map[member.ID]string{4: "film"}, []member.ID{4}
+	require.Empty(t, s.mayDrain(4))
+	require.ErrorContains(t, s.mayRemove(4, 0, false), "drain it first")
+}
