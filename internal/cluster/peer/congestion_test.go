@@ -5,6 +5,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/cluster/peer"
 	"github.com/wick-cluster/wick/internal/cluster/peer/peertest"
@@ -23,5 +24,28 @@ func TestProbesAddNoConnectionsToASlowNetwork(t *testing.T) {
 		time.Sleep(10 * time.Second)
 		const needed = nodes - 1
 		known.Excess(t, c.Dials(), 2*needed, 10*needed)
+	})
+}
+
+func TestALatePongFromADistantNodeCausesNoDetour(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const roundTrip = 90 * time.Millisecond
+		c := peertest.InMemory(t, 3)
+		c.SlowDials(2 * roundTrip)
+		c.Net(2).Handle(peer.Raft, func(_ member.ID, large []byte) {
+			if len(large) > 0 { // it holds up the ping behind it
+				time.Sleep(5 * roundTrip)
+			}
+		})
+		for _, link := range [][2]member.ID{{1, 2}, {1, 3}, {3, 2}} {
+			c.Net(link[0]).Send(link[1], peer.Raft, nil)
+		}
+		time.Sleep(3 * time.Second)
+
+		c.Net(1).Send(2, peer.Raft, []byte("large"))
+		for range 200 {
+			time.Sleep(10 * time.Millisecond)
+			assert.Equal(t, member.None, c.Net(1).GoBetween(2))
+		}
 	})
 }

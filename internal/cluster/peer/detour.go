@@ -41,7 +41,7 @@ func (l *link) path() *path { return l.way.Load() }
 // dial connects to the node on its path, and starts again if that changes meanwhile.
 func (l *link) dial(ctx context.Context, proto string) (*tls.Conn, error) {
 	for {
-		p := l.path()
+		p, began := l.path(), time.Now()
 		attempt, cancel := context.WithCancel(ctx)
 		release := context.AfterFunc(p.ctx, cancel)
 		conn, err := l.net.open(attempt, l.id, p.via, proto)
@@ -49,6 +49,9 @@ func (l *link) dial(ctx context.Context, proto string) (*tls.Conn, error) {
 		cancel()
 		switch {
 		case err == nil:
+			if p.via == member.None {
+				l.noteHandshake(time.Since(began))
+			}
 			conn.NetConn().(*socket).endWith(p.ctx)
 			return conn, nil
 		case ctx.Err() != nil:

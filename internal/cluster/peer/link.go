@@ -42,9 +42,10 @@ type link struct {
 	id  member.ID
 	way atomic.Pointer[path]
 
-	probing atomic.Bool
-	answers chan answer
-	futile  uint64 // probes in a row that got no answer; the probing goroutine's own
+	probing  atomic.Bool
+	answers  chan answer
+	quickest atomic.Int64 // the time.Duration of the quickest direct handshake, or 0
+	futile   uint64       // probes in a row that got no answer; the probing goroutine's own
 
 	mu          sync.Mutex
 	queue       []message

@@ -1,6 +1,7 @@
 package peer
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"math/rand/v2"
@@ -24,6 +25,8 @@ const (
 
 	// minHandshake is the least time that a direct connection gets to prove the path alive.
 	minHandshake = 100 * time.Millisecond
+	// farHandshake is as much as it gets for distance alone.
+	farHandshake = 400 * time.Millisecond
 
 	goBetweensAtOnce = 3
 )
@@ -147,7 +150,7 @@ func (l *link) findPath() {
 		l.futile = 0
 	default:
 		// One lost packet or one large message can hold a pong up. A new connection is behind neither.
-		_, worksDirectly := l.timeHandshake(l.net.ctx, member.None, max(minHandshake, 3*took))
+		_, worksDirectly := l.timeHandshake(l.net.ctx, member.None, max(l.fairHandshake(a.via), 3*took))
 		switch {
 		case worksDirectly:
 			l.reroute(from, member.None, began)
@@ -157,6 +160,19 @@ func (l *link) findPath() {
 			l.reroute(from, a.via, began)
 		}
 	}
+}
+
+func (l *link) noteHandshake(took time.Duration) {
+	if quickest := l.quickest.Load(); quickest == 0 || int64(took) < quickest {
+		l.quickest.Store(int64(took))
+	}
+}
+
+// fairHandshake is the time in which a sound direct path gets through a handshake. A probe can't tell the distance,
+// since its answer may be to an earlier ping. If only the other end has ever dialled, a go-between stands in for it.
+func (l *link) fairHandshake(via member.ID) time.Duration {
+	quickest := time.Duration(cmp.Or(l.quickest.Load(), l.net.link(via).quickest.Load()))
+	return min(max(minHandshake, 2*quickest), farHandshake)
 }
 
 // detourWorks reports whether the node answers, and a go-between still reaches it. The two ends may
