@@ -28,7 +28,7 @@ func TestARemovedMachineStaysOutThroughAnyRecovery(t *testing.T) {
 		"only the disks remember": func(t *testing.T, c *rig.Cluster) {
 			left := c.Nodes[:3]
 			goBack := snapshotLedgers(t, left)
-			c.Coordinator()
+			rig.Await(t, "every node is up", func() bool { return left[0].Status().NodesUp == len(c.Nodes) })
 			removeN4(c)
 			goBack()
 		},
