@@ -1,6 +1,10 @@
 package ledger
 
-import "strings"
+import (
+	"strings"
+
+	"github.com/wick-cluster/wick/internal/ledger/merge"
+)
 
 // SettingKind says how the settings that an operator decides are kept. Each of them is a switch, so a place guards it.
 // Settings of no kind are the nodes' own notes, such as which sources are broken.
@@ -26,6 +30,15 @@ const (
 	BySerial                      // the signing keys have numbers that order them
 	LongerIfNone                  // the cluster takes a backup's longer lease, unless it has a length of its own
 )
+
+// Settle gives the value that acts for the standing decisions about a setting, or nil for a removal.
+func (r MergeRule) Settle(standing merge.Value[merge.Secret], present []byte) []byte {
+	bothRevoked := r == BothRevoked && standing.Disputed()
+	if bothRevoked || standing.Has("") {
+		return nil
+	}
+	return []byte(standing.Prefer(merge.Secret(present)))
+}
 
 // SettingKinds is part of the replicated rules, but for Secret and Merge.
 var SettingKinds = []SettingKind{

@@ -146,11 +146,7 @@ func (m *merger) withoutStaleToken(name string, joined merge.Value[merge.Secret]
 func (m *merger) settle(name string, joined merge.Value[merge.Secret], result *api.RestoreResult) []ledger.Setting {
 	present, _ := m.Ledger.Setting(name)
 	rule := ledger.KindOf(name).Merge
-	setting := ledger.Setting{Name: name, Value: []byte(joined.Prefer(merge.Secret(present)))}
-	bothRevoked := rule == ledger.BothRevoked && joined.Disputed()
-	if bothRevoked || joined.Has("") {
-		setting.Value = nil
-	}
+	setting := ledger.Setting{Name: name, Value: rule.Settle(joined, present)}
 	if rule == ledger.RemovalWins && joined.Disputed() {
 		kind, _, _ := strings.Cut(name, "/")
 		result.DisputedSettings = append(result.DisputedSettings, kind+" "+path.Base(name))

@@ -11,7 +11,7 @@ import (
 // Kind is what a decision does.
 type Kind int
 
-// The first three decide whether a title or a token is open, the next three about one film, and the last two about a title's keys.
+// The first three decide whether a title or a token is open, the next three about one film, and the next two about a title's keys.
 const (
 	Open Kind = iota
 	Withdraw
@@ -21,6 +21,7 @@ const (
 	stage // makes a film the newest, and keeps another on air
 	Protect
 	Unprotect
+	define // gives a profile a definition, or removes it
 )
 
 type decision struct {
@@ -29,6 +30,8 @@ type decision struct {
 	film    int
 	live    int // the film that an Import or a staging has on air, or OffAir
 	after   map[*decision]bool
+
+	definition string // of a profile
 }
 
 // OffAir stands for no film.
@@ -43,12 +46,17 @@ type Knowledge struct {
 
 // Decide adds a decision about a title or a token. Film counts only for Import and Bury.
 func (k Knowledge) Decide(kind Kind, subject string, film int) Knowledge {
-	return k.with(&decision{kind, subject, film, film, k.after})
+	return k.with(&decision{kind: kind, subject: subject, film: film, live: film, after: k.after})
 }
 
 // Stage adds a film that only a preview reaches, while viewers keep the live one.
 func (k Knowledge) Stage(title string, film, live int) Knowledge {
-	return k.with(&decision{stage, title, film, live, k.after})
+	return k.with(&decision{kind: stage, subject: title, film: film, live: live, after: k.after})
+}
+
+// Define sets a profile. An empty definition removes it.
+func (k Knowledge) Define(profile, definition string) Knowledge {
+	return k.with(&decision{kind: define, subject: profile, definition: definition, after: k.after})
 }
 
 func (k Knowledge) with(d *decision) Knowledge {
@@ -133,6 +141,17 @@ func (k Knowledge) Closed(subject string) bool {
 // Protected reports whether a title must not play in clear.
 func (k Knowledge) Protected(title string) bool {
 	return slices.ContainsFunc(k.standing(title, Protect, Unprotect), func(d *decision) bool { return d.kind == Protect })
+}
+
+// Definitions lists those that a profile may have. It is only the empty one if the profile must be absent.
+func (k Knowledge) Definitions(profile string) (definitions []string) {
+	for _, d := range k.standing(profile, define) {
+		definitions = append(definitions, d.definition)
+	}
+	if definitions == nil || slices.Contains(definitions, "") {
+		return []string{""}
+	}
+	return definitions
 }
 
 // Films lists, in order, a title's films that were imported and never deleted.

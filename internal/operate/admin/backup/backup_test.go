@@ -7,6 +7,7 @@ import (
 	"errors"
 	"io"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -175,14 +176,30 @@ func (c cluster) takeIn(t *testing.T, source merge.Source) (_ *Plan, added int) 
 	plan, err := Compare(c.Ledger, source)
 	require.NoError(t, err)
 	var cmd ledger.Command
-	plan.Stage(&cmd, nil)
-	parts := append([]ledger.Command{{Merge: cmd.Merge}}, cmd.Then...)
+	plan.Stage(&cmd, c.joinProfiles(t, &cmd, source, plan.Order))
+	parts := append([]ledger.Command{{Merge: cmd.Merge, Settings: cmd.Settings}}, cmd.Then...)
 	for _, part := range parts {
 		result, err := c.commit(part)
 		require.NoError(t, err)
 		added += result.Added
 	}
 	return plan, added
+}
+
+// joinProfiles stands in for package admin, which adds the settings to a merge.
+func (c cluster) joinProfiles(t *testing.T, cmd *ledger.Command, source merge.Source, order *merge.Order) merge.Credentials {
+	own, err := c.Credentials()
+	require.NoError(t, err)
+	news := merge.Credentials{}
+	for name, incoming := range source.Credentials {
+		kind, joined := ledger.KindOf(name), own[name].Join(incoming, order)
+		if kind.Prefix == ledger.ProfilePrefix && !slices.Equal(joined, own[name]) {
+			present, _ := c.Setting(name)
+			news[name] = joined
+			cmd.Settings = append(cmd.Settings, ledger.Setting{Name: name, Value: kind.Merge.Settle(joined, present)})
+		}
+	}
+	return news
 }
 
 func (c cluster) merge(t *testing.T, data []byte, key Key) api.RestoreResult {
@@ -203,8 +220,11 @@ func (c cluster) note(t *testing.T) merge.Source {
 		require.NoError(t, err)
 		titles = append(titles, title.WithHolds())
 	}
+	credentials, err := view.Credentials()
+	require.NoError(t, err)
 	require.NoError(t, view.Close())
-	return merge.Source{State: merge.State{Trail: view.Trail, Heads: []merge.Stamp{view.Head}}, Walk: func(yield func(merge.Title, error) bool) {
+	state := merge.State{Trail: view.Trail, Heads: []merge.Stamp{view.Head}, Credentials: credentials}
+	return merge.Source{State: state, Walk: func(yield func(merge.Title, error) bool) {
 		for _, title := range titles {
 			if !yield(title, nil) {
 				return

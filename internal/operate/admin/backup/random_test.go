@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"flag"
 	"fmt"
 	"math/rand/v2"
@@ -43,6 +44,7 @@ type story struct {
 type storyCopy struct {
 	snapshot, backup []byte
 	disk             merge.Source
+	profile          string
 	knows            mergetest.Knowledge
 }
 
@@ -167,6 +169,26 @@ func (s *story) protect(title string, protected bool) {
 	s.knows = s.knows.Decide(kind, title, 0)
 }
 
+const storyProfile = ledger.ProfilePrefix + "cinema"
+
+func (c cluster) profile() string {
+	for _, setting := range c.Settings(storyProfile) {
+		return string(setting.Value)
+	}
+	return ""
+}
+
+// defineProfile draws from few definitions, so that two logs can agree by chance.
+func (s *story) defineProfile() {
+	definition := fmt.Append(nil, "ladder ", s.random.IntN(3))
+	if s.live.profile() != "" && s.toss() {
+		definition = nil
+	}
+	s.say("define the profile as %q", definition)
+	s.live.must(s.t, ledger.Command{Since: s.live.Applied(), Settings: []ledger.Setting{{Name: storyProfile, Value: definition}}})
+	s.knows = s.knows.Define(storyProfile, string(definition))
+}
+
 // newPlan has a length that no film has had, or at times that of one which was deleted.
 func (s *story) newPlan(id media.TitleID) media.Plan {
 	seconds := s.films + 1
@@ -249,13 +271,13 @@ func (s *story) access(title string, withdrawn bool) {
 }
 
 func (s *story) copy() storyCopy {
-	return storyCopy{s.live.snapshot(s.t), s.live.backUp(s.t), s.live.note(s.t), s.knows}
+	return storyCopy{s.live.snapshot(s.t), s.live.backUp(s.t), s.live.note(s.t), s.live.profile(), s.knows}
 }
 
 func (s *story) step() {
 	number := s.random.IntN(len(s.copies))
 	other := s.copies[number]
-	switch n := s.random.IntN(16); {
+	switch n := s.random.IntN(18); {
 	case n < 8:
 		s.decide()
 	case n < 10:
@@ -269,13 +291,17 @@ func (s *story) step() {
 		s.learn(other.knows, func() { s.restore(s.live, other) })
 	case n < 14:
 		s.say("restore %d into the mirror", number)
+		profile := cmp.Or(s.mirror.profile(), other.profile)
 		s.restore(s.mirror, other)
+		require.Equal(s.t, profile, s.mirror.profile(), "another cluster takes only a profile that it lacks")
 		s.mirrorKnows = s.mirrorKnows.Join(other.knows)
 	case n < 15:
 		s.say("restore a backup of this moment")
 		before := s.live.revisions(s.t, "a")
 		s.restore(s.live, s.copy())
 		require.Equal(s.t, before, s.live.revisions(s.t, "a"))
+	case n < 17:
+		s.defineProfile()
 	default:
 		s.say("return to %d", number)
 		s.live, s.knows, s.buried = s.live.recovered(s.t, other.snapshot), other.knows, nil
@@ -288,8 +314,12 @@ func (s *story) step() {
 // learn runs a merge, which must leave on air what no later decision has replaced.
 func (s *story) learn(news mergetest.Knowledge, merge func()) {
 	newest, live := filmOf(s.live.current(s.t, "a")), filmOf(s.live.onAir(s.t, "a"))
+	profile := s.live.profile()
 	merge()
 	s.knows = s.knows.TakeIn(news)
+	if slices.Contains(s.knows.Definitions(storyProfile), profile) {
+		require.Equal(s.t, profile, s.live.profile(), "the cluster's own profile")
+	}
 	if s.knows.Chose("a", newest, live) {
 		require.Equal(s.t, live, filmOf(s.live.onAir(s.t, "a")), "the cluster's own choice")
 	}
@@ -322,6 +352,7 @@ func (s *story) checkRevisions(c cluster, knows mergetest.Knowledge, title strin
 }
 
 func (s *story) check() {
+	require.Contains(s.t, s.knows.Definitions(storyProfile), s.live.profile(), "the profile")
 	listed := 0
 	for _, title := range storyTitles {
 		id := media.TitleID(title)
@@ -370,7 +401,7 @@ func tell(t *testing.T, seed uint64) {
 	s.live.must(t, ledger.Command{Settings: []ledger.Setting{ledger.Switch(ledger.PrewarmPaused, true)}})
 	s.access(ledger.PrewarmPaused, true) // all copies have this in their past
 	s.copies = []storyCopy{s.copy()}
-	for range 85 {
+	for range 96 {
 		s.step()
 		s.check()
 	}
