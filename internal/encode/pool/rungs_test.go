@@ -348,3 +348,18 @@ func TestNoTwoRungsOfTheStandardLadderHaveOneSize(t *testing.T) {
 	}
 	known.Bug(t, "360, 480, 720, 720", func(t require.TestingT) { assert.Equal(t, []int{360, 480, 720}, heights) })
 }
+
+func TestTheLiteRungKeepsTheLoopFilterForASceneThatWasNotSampled(t *testing.T) {
+	t.Parallel()
+	scene := func(quality string) string {
+		const options = "-c:v libx264 -preset veryfast -bf 3 -b_strategy 0 "
+		return "file " + videotest.Make(t, "a.ts", options+quality, "testsrc2=size=1920x1080:rate=30:duration=2") + "\n"
+	}
+	source := filepath.Join(t.TempDir(), "a.ts")
+	const drifting = "-qp 48 -deblock 6:6" // as in TestTheLiteRungKeepsTheLoopFilterOfASourceThatWouldDrift
+	videotest.FFmpeg(t, "-f", "concat", "-safe", "0", "-i", written(t, "list", []byte(scene("-qp 20")+scene(drifting))), "-c", "copy", source)
+	plan, _ := probeLadder(t, newEncoder(t), source, "720")
+	r, n, err := recipe.OfTrack(plan, media.RLite)
+	require.NoError(t, err)
+	known.Bug(t, "it drifts", func(t require.TestingT) { assert.False(t, r.Rungs[n].Method.Unfiltered, "it drifts") })
+}
