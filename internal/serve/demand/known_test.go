@@ -53,6 +53,18 @@ func TestAResumeJustAfterASavedSegmentGetsNoUnsavedBytes(t *testing.T) {
 	})
 }
 
+func TestANodeThatRunsOnlyNowAndThenRefusesAStartInTime(t *testing.T) {
+	p, r := newAdmissionRig(wire.View{}), request()
+	r.Arrived = p.now
+	var answer error
+	p.Await(p.now, r, demand.Surroundings{}, func(_ demand.Outcome, err error) { answer = err })
+	for answer == nil && p.now.Sub(r.Arrived) < time.Minute {
+		p.now = p.now.Add(800 * time.Millisecond)
+		p.Tick(p.now)
+	}
+	known.Excess(t, p.now.Sub(r.Arrived), 3*time.Second, 3200*time.Millisecond)
+}
+
 func TestAStartOfAPlayerThatSkipsIsAnsweredInTime(t *testing.T) {
 	answered := answeredInTime(demand.Hint{Skips: true}, demand.Surroundings{}, goesOn)
 	known.Bug(t, "Should be true", func(t require.TestingT) { require.True(t, answered) })
