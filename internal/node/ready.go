@@ -13,6 +13,7 @@ import (
 	"github.com/wick-cluster/wick/internal/operate/admin"
 	"github.com/wick-cluster/wick/internal/operate/admin/roster"
 	"github.com/wick-cluster/wick/internal/operate/api"
+	"github.com/wick-cluster/wick/internal/storage/disk"
 )
 
 // A node is ready when a balancer should send it viewers, which is what /readyz answers. It draws a random boot
@@ -64,6 +65,15 @@ func (n *node) unreadyForViewers() error {
 	err := n.unready()
 	if err == nil && n.awaitsRestore() {
 		return errUnrestored
+	}
+	return err
+}
+
+// unreadyForCommands says why a command should prefer another node. Unlike a viewer, it may need this one's disk.
+func (n *node) unreadyForCommands() error {
+	err := n.unready()
+	if err == nil && n.store.Stalled() {
+		return disk.ErrStalled
 	}
 	return err
 }

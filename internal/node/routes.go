@@ -44,7 +44,7 @@ func (n *node) routes() http.Handler {
 		Coordinator: n.demand, Sources: probes, List: n.sources.List, Net: n.net, Life: n.life(), Starts: history.Gather, Setbacks: history.GatherSetbacks, Log: n.Log,
 		Roster: n.roster, Suspects: n.suspects.Titles, AccessLogs: story.New(n.net, accessLog),
 		ReadLease: stoppingLease{n.readLease, n.leaving.Load}, MayAnswer: n.mayAnswer,
-		Scratch: filepath.Join(n.Dir, scratchDir), SourcePrefixes: n.SourcePrefixes,
+		Scratch: filepath.Join(n.Dir, scratchDir), DiskStalled: n.store.Stalled, SourcePrefixes: n.SourcePrefixes,
 		EverStored: n.copies.EverStored, ProbeTracks: n.pool.ProbeTracks, Variant: n.encoder.Variant,
 		ArchiveLocation: n.Archive, UnlistedFolder: n.archive.Unlisted, TryArchive: n.archive.Try, FindLost: n.repairer.FindLost,
 		Archive: n.archive, Decisions: n.decisions,
@@ -138,7 +138,7 @@ func (n *node) spare() uint64 {
 func (n *node) serveReady(w http.ResponseWriter, r *http.Request, media *origin.Origin) {
 	unready := n.unreadyForViewers
 	if r.URL.Query().Get("for") == "commands" {
-		unready = n.unready
+		unready = n.unreadyForCommands
 	}
 	if err := unready(); err != nil {
 		media.HandBackAll()

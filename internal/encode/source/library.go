@@ -92,7 +92,7 @@ func NewLibrary(config Config) *Library {
 	}
 	l := &Library{
 		heardWithin: heardWithin,
-		config:      config, client: newClient(), mounts: newMounts(), shelf: shelf(config.Sums),
+		config:      config, client: newClient(), mounts: newMounts(), shelf: shelf{dir: config.Sums},
 		cache: newCache(max(privateBlocks, cmp.Or(config.CacheBytes, DefaultCacheBytes)/blockSize)),
 	}
 	l.known, _ = lru.New[identity, *knownSource](knownFiles) // only a size below 1 fails

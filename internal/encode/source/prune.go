@@ -15,7 +15,7 @@ func SumsName(record *media.Source) string { return sumsName(xxhash.Sum64(record
 
 // KeptSums lists the sums on this node's disk by SumsName, with when each was last written.
 func (l *Library) KeptSums() map[string]time.Time {
-	entries, _ := os.ReadDir(string(l.shelf)) // a folder that is missing keeps nothing
+	entries, _ := os.ReadDir(l.shelf.dir) // a folder that is missing keeps nothing
 	kept := make(map[string]time.Time, len(entries))
 	for _, entry := range entries {
 		if info, err := entry.Info(); err == nil {
@@ -26,4 +26,4 @@ func (l *Library) KeptSums() map[string]time.Time {
 }
 
 // DropSums removes sums that KeptSums listed. If a title does need them, they are found again.
-func (l *Library) DropSums(name string) error { return os.Remove(filepath.Join(string(l.shelf), name)) }
+func (l *Library) DropSums(name string) error { return os.Remove(filepath.Join(l.shelf.dir, name)) }

@@ -2,12 +2,6 @@ package source
 
 import (
 	"context"
-	"encoding/binary"
-	"errors"
-	"fmt"
-	"os"
-	"path/filepath"
-	"slices"
 	"strconv"
 
 	"github.com/cespare/xxhash/v2"
@@ -46,42 +40,6 @@ func (d digest) name() uint64 { return xxhash.Sum64(d.encode()) }
 func (k *knownSource) runOf(extent int64) run {
 	length := extentOf(k.size)
 	return run{File: k.digest.name(), First: extent * length, Count: min(length, blocksIn(k.size)-extent*length)}
-}
-
-// shelf is a folder with a file of sums for each digest. With no name, it keeps nothing.
-type shelf string
-
-func (s shelf) open(r run, flags int) (*os.File, error) {
-	if s == "" || r.First < 0 || r.First > blocksIn(maxSize) || r.Count < 0 || r.Count > extentOf(maxSize) {
-		return nil, errors.New("no such sums are kept")
-	}
-	if flags&os.O_CREATE != 0 {
-		_ = os.MkdirAll(string(s), 0o700) // the opening tells
-	}
-	return os.OpenFile(filepath.Join(string(s), sumsName(r.File)), flags, 0o600)
-}
-
-func sumsName(file uint64) string { return fmt.Sprintf("%016x", file) }
-
-func (s shelf) get(r run) (sums []uint64) {
-	file, err := s.open(r, os.O_RDONLY)
-	if err != nil {
-		return nil
-	}
-	defer file.Close()
-	data := make([]byte, 8*r.Count)
-	n, _ := file.ReadAt(data, 8*r.First) // too few won't add up
-	for sum := range slices.Chunk(data[:n-n%8], 8) {
-		sums = append(sums, binary.BigEndian.Uint64(sum))
-	}
-	return sums
-}
-
-func (s shelf) put(r run) {
-	if file, err := s.open(r, os.O_WRONLY|os.O_CREATE); err == nil {
-		defer file.Close()
-		_, _ = file.WriteAt(appendSums(nil, r.Sums...), 8*r.First) // a full disk costs only a reading
-	}
 }
 
 func (l *Library) serveSums(net *peer.Network) {

@@ -76,6 +76,8 @@ type Config struct {
 	Roster      Roster
 	Suspects    func() []media.TitleID // the titles that may have wrong bytes
 	Scratch     string                 // a folder in which to unpack a backup
+	// DiskStalled reports whether the node's disk hangs.
+	DiskStalled func() bool
 	// Superseded reports whether the cluster has gone on in another history than this node's.
 	Superseded func() bool
 	// ArchiveLocation is where this node evicts to, if it does.

@@ -2,11 +2,9 @@ package admin
 
 import (
 	"context"
-	"crypto/rand"
 	"errors"
 	"io"
 	"net/http"
-	"path/filepath"
 	"strings"
 	"sync"
 	"time"
@@ -74,9 +72,9 @@ func (h *backupHandler) receiveBackup(w http.ResponseWriter, r *http.Request) (a
 	if len(h.backupKey(r).Opens) == 0 {
 		return api.RestoreResult{}, refusal(http.StatusForbidden, "only the operator's cluster file opens a backup: give --cluster")
 	}
-	b, err := backup.Read(newUpload(w, r.Body), filepath.Join(h.Scratch, rand.Text()))
+	b, err := h.unpack(newUpload(w, r.Body))
 	if err != nil {
-		return api.RestoreResult{}, refusal(http.StatusBadRequest, "%v", err)
+		return api.RestoreResult{}, err
 	}
 	defer b.Close()
 	_ = http.NewResponseController(w).SetReadDeadline(time.Time{}) // a backup is read to its end, and not to the body's

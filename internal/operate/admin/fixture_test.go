@@ -85,6 +85,7 @@ func newFollowerFrom(t *testing.T, first []byte) *follower {
 		Decisions:      decisions.Open(new(decisionstest.Store), 1),
 		Process:        func() api.Process { return api.Process{} },
 		Suspects:       func() []media.TitleID { return nil },
+		DiskStalled:    func() bool { return false },
 		Scratch:        f.scratch,
 		Log:            slog.New(slog.DiscardHandler),
 	})
