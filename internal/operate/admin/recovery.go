@@ -104,5 +104,9 @@ func (h *recoveryHandler) revokeOthers(r *http.Request, newest api.Member) (api.
 	if len(settings) == 0 {
 		return api.None{}, nil
 	}
+	if h.Ledger.AwaitVersion(r.Context(), member.Version6) != nil { // older nodes know no revocations
+		return api.None{}, refusal(http.StatusConflict, "that is done, but the nodes that are no members keep their certificates: "+
+			"start every member with the new program, and repeat this before the restore")
+	}
 	return api.None{}, h.set(r.Context(), settings...)
 }

@@ -218,7 +218,7 @@ var (
 		{"others", "integer", "Nodes that are not among the members may still be running.", one},
 	}})
 	// RevokeOthers ends the certificate of every id up to the given one, unless it is a member's.
-	RevokeOthers = route[Member, None]("revokeOthers", "POST /recovery/revoke", Options{ByClusterFile: true})
+	RevokeOthers = route[Member, None]("revokeOthers", "POST /recovery/revoke", Options{ByClusterFile: true, WhileUpgrading: true})
 	// Reopen has a recovered cluster serve media without a backup. It first lists the archive, however long that takes.
 	Reopen = route[None, ReopenResult]("reopen", "POST /recovery/reopen", Options{ByClusterFile: true, TakesDown: true})
 )
