@@ -32,7 +32,13 @@ func (c *Cluster) WorkerToken(name string) string {
 // StartWorker starts a worker that joins by a node. It does not wait for it.
 func (c *Cluster) StartWorker(token string, by *Node, flags ...string) *Worker {
 	c.t.Helper()
-	cmd := Command(c.up.Binary, append([]string{"work", "--join", by.URL}, flags...)...)
+	return c.StartWorkerOf(c.up.Binary, token, by, flags...)
+}
+
+// StartWorkerOf is StartWorker with a given program.
+func (c *Cluster) StartWorkerOf(program, token string, by *Node, flags ...string) *Worker {
+	c.t.Helper()
+	cmd := Command(program, append([]string{"work", "--join", by.URL}, flags...)...)
 	cmd.Env = append(cmd.Env, "WICK_TOKEN="+token)
 	w := &Worker{cluster: c, logPath: filepath.Join(c.t.TempDir(), "worker.log")}
 	var err error

@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wick-cluster/wick/internal/cluster/peer"
+	"github.com/wick-cluster/wick/internal/known"
 	"github.com/wick-cluster/wick/internal/ledger"
 )
 
@@ -41,4 +42,19 @@ func TestAWorkerFollowsARotationThatNoRestoredBackupHas(t *testing.T) {
 	disk, recovered := lost.takeNote(t), lost.successor(t, 1)
 	recovered.returnsWith(t, disk)
 	require.Contains(t, recovered.trustedAfter(first), second.Authority())
+}
+
+func TestALaterBackupEndsARotationThatARecoveryBroughtBack(t *testing.T) {
+	lost, first := newFollower(t), peer.NewSecret()
+	second := lost.follows(t, first)
+	both := jsonSetting(AuthoritiesSetting, []peer.Authority{first.Authority(), second.Authority()})
+	lost.sets(t, AuthoritiesSetting, string(both.Value))
+	midway := lost.leader.Applied()
+	lost.sets(t, AuthoritiesSetting, "")
+
+	backup, recovered := lost.backUp(t), lost.successor(t, midway)
+	recovered.restores(t, backup)
+	known.Bug(t, "should not contain", func(t require.TestingT) {
+		require.NotContains(t, Authorities(recovered.leader), first.Authority())
+	})
 }
