@@ -96,6 +96,7 @@ func (cfg Config) keepDelivering(ctx context.Context, news *bulletin, hook Hook,
 			c := &courier{
 				Config: cfg, hook: hook, news: news, told: loadTold(cfg.Ledger, hook),
 				retries: map[subject]retry{}, trouble: hook.Trouble(cfg.Ledger), epoch: epoch, unconfirmed: unconfirmed,
+				pending: pendingTakedowns{await: cfg.AwaitTakedown},
 			}
 			err = contain.Run(func() error { return c.run(ctx) })
 			news.leave(c)
@@ -118,7 +119,9 @@ type courier struct {
 	epoch       member.Epoch
 	unconfirmed doubt // what was posted since this node last made sure that it coordinates
 
-	// A subject may be listed twice, or be delivered already.
+	pending pendingTakedowns
+
+	// A subject may be listed twice, be pending, or be delivered already.
 	lines   [lineCount][]subject
 	retries map[subject]retry
 	trouble string // as the ledger has it
@@ -146,6 +149,8 @@ type retry struct {
 }
 
 func (c *courier) run(ctx context.Context) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	for {
 		if err := c.look(ctx); err != nil {
 			return err
@@ -194,15 +199,18 @@ func (c *courier) look(ctx context.Context) error {
 	}
 	c.facts = facts
 	changed = append(changed, c.told.settleDoubts(facts)...)
-	changed = c.dueByShard(changed)
-	// A cache that is purged any sooner could fill again from a node that is cut off.
-	if slices.ContainsFunc(changed, c.isTakedown) {
-		if _, err := c.AwaitTakedown(ctx); err != nil {
-			return err
+	for _, s := range c.dueByShard(changed) {
+		c.pending.set(s, c.isTakedown(s))
+		if !c.pending.has(s) {
+			c.list(s, otherLine)
 		}
 	}
-	for _, s := range changed {
-		c.list(s, otherLine)
+	confirmed, err := c.pending.takeConfirmed(ctx)
+	if err != nil {
+		return err
+	}
+	for _, s := range c.dueByShard(confirmed) {
+		c.list(s, takedownLine)
 	}
 	for s, r := range c.retries {
 		if !r.at.IsZero() && time.Now().After(r.at) {
@@ -277,7 +285,7 @@ func (c *courier) takeFrom(waiting *[]subject, round []subject, size int) []subj
 	for len(*waiting) > 0 && len(round) < size {
 		s := (*waiting)[0]
 		*waiting = (*waiting)[1:]
-		if !c.isDue(s) {
+		if !c.isDue(s) || c.pending.has(s) {
 			delete(c.retries, s)
 		} else if !slices.Contains(round, s) {
 			round = append(round, s)
