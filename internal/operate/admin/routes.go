@@ -152,11 +152,11 @@ func (h *Handler) routeCluster() {
 	h.mux.HandleFunc("GET /api/debug/pprof/trace", pprof.Trace)
 }
 
-// route has a function answer an operation's requests, unless their query is not one that it takes.
+// route has a function answer an operation's requests, unless they have a parameter or a header that it does not take.
 func (h *Handler) route(operation *api.Operation, answer http.HandlerFunc) {
 	h.operations[operation.Pattern()] = operation
 	h.mux.HandleFunc(operation.Pattern(), func(w http.ResponseWriter, r *http.Request) {
-		if err := cmp.Or(checkQuery(r, operation.Query), h.checkRetiring(r)); err != nil {
+		if err := cmp.Or(checkQuery(r, operation.Query), checkHeaders(r, operation), h.checkRetiring(r)); err != nil {
 			h.refuse(w, r, err)
 			return
 		}

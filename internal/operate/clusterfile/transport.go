@@ -44,6 +44,9 @@ func (f *File) HeldBy(r *http.Request) bool {
 // backupKeyHeader lends a node the keys that open a backup, for one restore.
 const backupKeyHeader = "Wick-Backup-Key"
 
+// RequestHeaders lists those that a client with a cluster file may add to any request.
+func RequestHeaders() []string { return []string{holderHeader, backupKeyHeader} }
+
 // LentBackupKeys are those that a Client sent with a restore.
 func LentBackupKeys(r *http.Request) (keys []sealbox.PrivateKey) {
 	for _, text := range r.Header.Values(backupKeyHeader) {
