@@ -24,6 +24,7 @@ import (
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/ledger/commit"
 	"github.com/wick-cluster/wick/internal/operate/api"
+	"github.com/wick-cluster/wick/internal/sleep"
 )
 
 // A client that hears no answer repeats its request, perhaps at another node. If it names the request with an
@@ -42,12 +43,15 @@ const (
 	// keepAnswerTimeout outlasts an election. After a longer outage the answer goes out unkept, before a client
 	// or a proxy gives up on it, since it may have the only copy of a new token.
 	keepAnswerTimeout = 20 * time.Second
+	keepAnswerPause   = time.Second
 )
 
 var (
 	errKeyReused = refusal(http.StatusUnprocessableEntity, "this %s was used for another request: draw a new one for each change", api.IdempotencyHeader)
 	// errSecretLost answers a repeat whose first attempt drew a secret, and has kept no answer yet.
 	errSecretLost = refusal(http.StatusConflict, "a request with this %s was carried out, and is still under way or has lost its answer", api.IdempotencyHeader)
+
+	errAnswerUnkept = refusal(http.StatusServiceUnavailable, "the cluster could not record this request yet, and may still carry it out: repeat it with the same %s", api.IdempotencyHeader)
 )
 
 // keyedRequest is a request that has an Idempotency-Key.
@@ -111,7 +115,7 @@ type keptAnswer struct {
 // serveOnce serves a request, or repeats the answer to an earlier one with its Idempotency-Key. The node must be current.
 func (h *Handler) serveOnce(w http.ResponseWriter, r *http.Request) {
 	key := r.Header.Get(api.IdempotencyHeader)
-	if key == "" || onlyReads(r) || !h.Ledger.Has(member.Version5) {
+	if key == "" || h.changesNothing(r) || !h.Ledger.Has(member.Version5) {
 		h.mux.ServeHTTP(w, r)
 		return
 	}
@@ -136,10 +140,16 @@ func (h *Handler) serveOnce(w http.ResponseWriter, r *http.Request) {
 	held := &heldAnswer{ResponseWriter: w, status: http.StatusOK}
 	h.serveToTheEnd(held, r, k)
 	if held.mayHaveChanged() {
-		h.keepAnswer(r, k, held)
+		h.keepAnswer(r.Context(), k, held.toKeep(k.sum(r)))
 	}
 	// Two attempts may have run side by side. Both then give the answer that was kept first.
 	first, found = h.findAnswer(k)
+	if !found && k.onAnswer != nil {
+		go h.insistOnAnswer(k, held.toKeep(k.sum(r)))
+		w.Header().Del("Location")
+		h.refuse(w, r, errAnswerUnkept)
+		return
+	}
 	// A different request may have used the key meanwhile. It is too late to refuse this one, which has been carried out.
 	found = found && bytes.Equal(first.Request, k.sum(r))
 	if k.onAnswer != nil {
@@ -150,6 +160,25 @@ func (h *Handler) serveOnce(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	held.send()
+}
+
+// changesNothing reports whether a request is safe to serve twice. The ledger remembers a limited number of answers,
+// and a shop signs a URL for every viewer, so those answers would soon push out the ones that matter.
+func (h *Handler) changesNothing(r *http.Request) bool {
+	operation := h.operationOf(r)
+	return onlyReads(r) || operation == api.SignTitle.Operation || operation == api.TakePlace.Operation
+}
+
+// insistOnAnswer calls onAnswer once the ledger has an answer for the key. Until then, a repeat may yet get another.
+func (h *Handler) insistOnAnswer(k *keyedRequest, own keptAnswer) {
+	for sleep.For(h.Life, keepAnswerPause) {
+		h.keepAnswer(h.Life, k, own)
+		if first, found := h.findAnswer(k); found {
+			k.onAnswer(first.Body == own.Body)
+			return
+		}
+	}
+	k.onAnswer(false)
 }
 
 type hashedBody struct {
@@ -189,16 +218,13 @@ func (h *Handler) findAnswer(k *keyedRequest) (answer keptAnswer, found bool) {
 }
 
 // keepAnswer goes on if the client has gone, since that is the client which will repeat the request.
-func (h *Handler) keepAnswer(r *http.Request, k *keyedRequest, held *heldAnswer) {
-	sealed, err := k.seal(keptAnswer{
-		Request: k.sum(r), Status: held.status, Body: held.body.String(),
-		ContentType: held.Header().Get("Content-Type"), Location: held.Header().Get("Location"),
-	})
+func (h *Handler) keepAnswer(ctx context.Context, k *keyedRequest, answer keptAnswer) {
+	sealed, err := k.seal(answer)
 	if len(sealed) > maxKeptAnswer {
 		return
 	}
 	// The request itself may have revoked its token.
-	ctx, cancel := context.WithTimeout(commit.Provided(context.WithoutCancel(r.Context()), nil), keepAnswerTimeout)
+	ctx, cancel := context.WithTimeout(commit.Provided(context.WithoutCancel(ctx), nil), keepAnswerTimeout)
 	defer cancel()
 	if err == nil {
 		_, err = h.Commit.Commit(ctx, ledger.Command{Once: k.derive("answer"), Answer: sealed})
@@ -271,6 +297,13 @@ func (a *heldAnswer) send() {
 	}
 	_, _ = a.body.WriteTo(a.ResponseWriter) // fails only if the caller has gone
 	a.body.Reset()
+}
+
+func (a *heldAnswer) toKeep(request []byte) keptAnswer {
+	return keptAnswer{
+		Request: request, Status: a.status, Body: a.body.String(),
+		ContentType: a.Header().Get("Content-Type"), Location: a.Header().Get("Location"),
+	}
 }
 
 // mayHaveChanged is false for the refusals after which a repeat should be tried anew.

@@ -261,3 +261,55 @@ func TestAnAnswerThatCanNotBeKeptGoesOutBeforeAClientGivesUp(t *testing.T) {
 		require.Less(t, time.Since(began), 30*time.Second)
 	})
 }
+
+func TestARequestThatChangesNothingUsesUpNoKey(t *testing.T) {
+	f := newFollower(t)
+	f.mustImport(t, oneFilm)
+	f.mustSend(t, "POST /keys/rotate", `{"grace": 0}`)
+	before := f.leader.Applied()
+	for route, body := range map[string]string{"POST /sign": `{"id": "film"}`, "POST /place": ""} {
+		require.Equal(t, http.StatusOK, f.sendWith(t, route, body, api.IdempotencyHeader, route).Code)
+		require.Equal(t, before, f.leader.Applied(), route)
+	}
+}
+
+// keepsNoAnswerUntil commits all but answers, until a time.
+type keepsNoAnswerUntil struct {
+	Committer
+	end time.Time
+}
+
+func (k keepsNoAnswerUntil) Commit(ctx context.Context, cmd ledger.Command) (*ledger.Result, error) {
+	if keepsAnAnswer(cmd) && time.Now().Before(k.end) {
+		return nil, errCutOff
+	}
+	return k.Committer.Commit(ctx, cmd)
+}
+
+func TestAnImportWhoseAnswerCouldNotBeKeptGetsNoTwin(t *testing.T) {
+	const outage = 2500 * time.Millisecond
+	for _, repeatAfter := range []time.Duration{outage, time.Minute} {
+		f := newFollower(t)
+		synctest.Test(t, func(t *testing.T) {
+			place := f.place(t)
+			start := func() *httptest.ResponseRecorder {
+				return f.sendWith(t, "POST /imports?base=/library", oneFilm, api.IdempotencyHeader, "one", api.PlaceHeader, place)
+			}
+			f.handler.Commit, f.handler.Life = keepsNoAnswerUntil{f, time.Now().Add(outage)}, t.Context()
+			first := start()
+			time.Sleep(repeatAfter)
+			announced := start().Header().Get("Location")
+			time.Sleep(time.Minute)
+			synctest.Wait()
+			var ran []string
+			for id, j := range f.handler.importing.imports.byID {
+				if j.state().State != api.ImportCancelled {
+					ran = append(ran, "/api/v1/imports/"+id)
+				}
+			}
+			require.Equal(t, []string{announced}, ran)
+			require.Equal(t, http.StatusServiceUnavailable, first.Code)
+			require.Equal(t, 1, f.leader.TitleCount())
+		})
+	}
+}
