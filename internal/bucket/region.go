@@ -86,6 +86,12 @@ func IsGone(err error) bool {
 	return refusal.Code == minio.NoSuchBucket && refusal.XMLName.Local != ""
 }
 
+// LacksObject is IsGone for the GET of an object.
+func LacksObject(err error) bool {
+	refusal := minio.ToErrorResponse(err)
+	return refusal.Code == minio.NoSuchKey && refusal.XMLName.Local != ""
+}
+
 // isFinal reports whether the store would answer the same if it were asked again.
 func isFinal(status int) bool {
 	switch status {

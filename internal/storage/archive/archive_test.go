@@ -23,6 +23,10 @@ func TestAnObjectIsLostOnlyIfEveryFolderSaysSo(t *testing.T) {
 		if strings.HasPrefix(r.URL.Path, "/removed/") {
 			code = minio.NoSuchBucket
 		}
+		if strings.HasPrefix(r.URL.Path, "/unrouted/") {
+			http.NotFound(w, r)
+			return
+		}
 		w.WriteHeader(status)
 		fmt.Fprintf(w, "<Error><Code>%s</Code></Error>", code)
 	}))
@@ -40,6 +44,7 @@ func TestAnObjectIsLostOnlyIfEveryFolderSaysSo(t *testing.T) {
 	require.Empty(t, a.Unread())
 	require.ErrorIs(t, read(empty, "s3://removed/old/"), disk.ErrMissing)
 	require.NotErrorIs(t, read("s3://removed/old/"), disk.ErrMissing)
+	require.NotErrorIs(t, read("s3://unrouted/old/"), disk.ErrMissing, "only a gateway said so")
 	require.NotErrorIs(t, read(denied, empty), disk.ErrMissing)
 	require.NotErrorIs(t, read(empty, denied), disk.ErrMissing)
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/minio/minio-go/v7"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/wick-cluster/wick/internal/bucket"
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/media"
 	"github.com/wick-cluster/wick/internal/storage/disk"
@@ -82,10 +83,7 @@ func (v *visit) describe(copies []disk.Copy, visit func(ledger.Object) bool) (mo
 	var looks errgroup.Group
 	for i, c := range copies {
 		looks.Go(func() (err error) {
-			objects[i], err = v.client.StatObject(v.ctx, v.bucket, objectOf(v.key, c), minio.StatObjectOptions{})
-			if minio.ToErrorResponse(err).StatusCode == http.StatusNotFound {
-				return nil
-			}
+			objects[i], err = v.stat(objectOf(v.key, c))
 			return err
 		})
 	}
@@ -103,4 +101,20 @@ func (v *visit) describe(copies []disk.Copy, visit func(ledger.Object) bool) (mo
 		}
 	}
 	return err == nil, err
+}
+
+// stat gives the zero value for an object that is gone.
+func (v *visit) stat(key string) (minio.ObjectInfo, error) {
+	info, err := v.client.StatObject(v.ctx, v.bucket, key, minio.StatObjectOptions{})
+	if minio.ToErrorResponse(err).StatusCode != http.StatusNotFound {
+		return info, err
+	}
+	// A gateway that has lost its route says 404 too. Only a body tells them apart, and a HEAD's answer has none.
+	body, info, _, err := v.client.GetObject(v.ctx, v.bucket, key, minio.GetObjectOptions{})
+	if bucket.LacksObject(err) {
+		return minio.ObjectInfo{}, nil
+	} else if err != nil {
+		return minio.ObjectInfo{}, err
+	}
+	return info, body.Close()
 }

@@ -109,7 +109,7 @@ func (a *Archive) downloadVersion(ctx context.Context, location string, digest m
 	ctx, cancel := context.WithTimeout(ctx, Timeout(size))
 	defer cancel()
 	object, info, _, err := client.GetObject(ctx, name, key, minio.GetObjectOptions{})
-	if minio.ToErrorResponse(err).Code == minio.NoSuchKey {
+	if bucket.LacksObject(err) {
 		return nil, "", disk.ErrMissing
 	} else if err != nil {
 		return nil, "", err
