@@ -120,6 +120,9 @@ func (c *Coordinator) receive(from member.ID, data []byte) {
 		c.Log.Warn("dropped a message to the coordinator", "from", from, "error", err)
 		return
 	}
+	if from.Role() == member.RoleWorker { // it serves no viewers, and must not book their slots
+		m.Demand = nil
+	}
 	now := time.Now()
 	if m.Demand != nil && m.Demand.Sent > 0 {
 		c.Net.SendSoon(from, peer.Answers, wire.Encode(t.inbox.Heartbeat(now, m.Demand, c.Consensus.QuorumAge())))

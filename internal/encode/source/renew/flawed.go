@@ -43,6 +43,11 @@ func (r *Renewer) Flawed(id media.TitleID, flaw string) {
 
 // markFlawed adds a flaw to its title's, and forgets those of revisions that are gone.
 func (r *Renewer) markFlawed(ctx context.Context, f Fault) {
+	// It may come from a worker, and every node keeps all settings in memory.
+	if _, known, _ := r.cfg.Ledger.Title(f.Title); !known {
+		return
+	}
+	f.Reason = strings.ToValidUTF8(f.Reason[:min(len(f.Reason), mostFlawBytes)], "")
 	flaws := Flaws(r.cfg.Ledger, f.Title)
 	if strings.Contains(flaws, f.Reason) || len(flaws) > mostFlawBytes {
 		return

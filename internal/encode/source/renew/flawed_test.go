@@ -35,3 +35,11 @@ func TestFlawsThatTwoNodesFindAtOnceAreBothNamed(t *testing.T) {
 	overtaken.markFlawed(t.Context(), Fault{Title: "film", Reason: "at 9s"})
 	require.ElementsMatch(t, []string{"at 1s", "at 9s"}, strings.Split(Flaws(r.cfg.Ledger, "film"), "; "))
 }
+
+func TestAWorkerCanNotFillTheLedgerWithFlaws(t *testing.T) {
+	r := alone(t, New(), Config{}, titleOf("film", media.Source{Location: "/film.mp4", Fingerprint: "f", Recipe: []byte{0}}))
+	r.markFlawed(t.Context(), Fault{Title: "unknown", Reason: "at 1s"})
+	require.Empty(t, r.cfg.Ledger.Settings(flawedPrefix))
+	r.markFlawed(t.Context(), Fault{Title: "film", Reason: strings.Repeat("x", 1<<16)})
+	require.Len(t, Flaws(r.cfg.Ledger, "film"), mostFlawBytes)
+}
