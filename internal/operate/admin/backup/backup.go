@@ -11,6 +11,7 @@ import (
 	"io"
 	"log/slog"
 	"os"
+	"syscall"
 
 	"github.com/wick-cluster/wick/internal/ledger"
 )
@@ -20,6 +21,9 @@ type Backup struct {
 	*ledger.Ledger
 	scratch string
 }
+
+// ErrNotWhole matches the error for a file that is damaged, cut short or no backup at all.
+var ErrNotWhole = errors.New("not a whole backup of a wick ledger")
 
 // Read unpacks a backup into the folder scratch, which it empties first and removes on Close.
 func Read(r io.Reader, scratch string) (*Backup, error) {
@@ -32,9 +36,18 @@ func Read(r io.Reader, scratch string) (*Backup, error) {
 	}
 	b := &Backup{l, scratch}
 	if _, err := l.Restore(r); err != nil {
-		return nil, errors.Join(fmt.Errorf("not a whole backup of a wick ledger: %w", err), b.Close())
+		return nil, errors.Join(blame(err), b.Close())
 	}
 	return b, nil
+}
+
+// blame tells a fault of the backup from one of this machine's disk, such as being full.
+func blame(err error) error {
+	_, isOfAFile := errors.AsType[*os.PathError](err)
+	if isOfAFile || errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) {
+		return fmt.Errorf("could not unpack the backup, which may well be sound: %w", err)
+	}
+	return fmt.Errorf("%w: %w", ErrNotWhole, err)
 }
 
 // Close removes the unpacked backup.
