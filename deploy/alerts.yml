@@ -90,7 +90,8 @@ groups:
         # Three of four is the only larger share at which a node is down, and one more loss ends the majority.
         expr: |
           max by (job) (wick_cluster_nodes_up) / max by (job) (wick_cluster_nodes) < 0.7
-            or max by (job) (wick_cluster_nodes_up) / (max by (job) (wick_cluster_nodes) == 4) < 1
+            or (max by (job) (wick_cluster_nodes_up) / max by (job) (wick_cluster_nodes) < 1
+              and max by (job) (wick_cluster_nodes) == 4)
         for: 2m
         labels: {severity: page, promise: P3}
         annotations:
