@@ -12,6 +12,8 @@ Two plain groups (e2c7252) suited Shaka, and made hls.js worse. It keeps to one 
 
 hls.js sorts its variants by `HDCP-LEVEL` before all else, and takes the highest that fits. The attribute is true of every variant, but stating it for stereo alone puts all stereo above all surround. That leans on one player's sort, so `TestPlayersKeepToStereoUntilSurroundIsChosen` holds it. When no variant fits, hls.js may still fall to its lowest, which is 360p with 5.1.
 
+A protected title has the attribute too, though its licence may demand HDCP. The DRM module enforces that, whatever the playlist says, and wick does not know the licence's terms. Leaving the attribute out would bring back the two plain groups.
+
 The usual cure is surround in AC-3, which hls.js takes for another family. I did not build that: Chromium can't decode it, so 5.1 would be lost there, or be a third track.
 
 RFC 8216 wants the same members in every group. A mix with no surround is therefore in the surround group as stereo, and not as a 5.1 track with four silent channels.

@@ -35,7 +35,7 @@ type group struct {
 	tracks []offer.Track
 	// instead has the track that plays in the place of one of those, and under its attributes.
 	instead map[int]offer.Track
-	// preferred has its variants say that they need no HDCP. That is true of all, but hls.js ranks by it
+	// preferred has its variants say that they need no HDCP. Only a licence can demand that, but hls.js ranks by it
 	// first. It would otherwise take surround for a step up, and drop its sound at each change of group.
 	preferred bool
 }
