@@ -45,8 +45,13 @@ type Knowledge struct {
 }
 
 // Decide adds a decision about a title or a token. Film counts only for Import and Bury.
+// A deleted title keeps no record of which film it had chosen, so those choices overrule nothing in a later merge.
 func (k Knowledge) Decide(kind Kind, subject string, film int) Knowledge {
-	return k.with(&decision{kind: kind, subject: subject, film: film, live: film, after: k.after})
+	next := k.with(&decision{kind: kind, subject: subject, film: film, live: film, after: k.after})
+	if kind == Delete {
+		maps.DeleteFunc(next.holds, func(d *decision, _ bool) bool { return d.subject == subject && d.bringsFilm() })
+	}
+	return next
 }
 
 // Stage adds a film that only a preview reaches, while viewers keep the live one.

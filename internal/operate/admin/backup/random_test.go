@@ -391,6 +391,13 @@ func TestRandomLossesAndMergesAgreeWithTheOracle(t *testing.T) {
 	}
 }
 
+// In these histories, the only choice that would put two others in order was forgotten with a deleted title.
+func TestHistoriesInWhichADeletionForgetsAChoice(t *testing.T) {
+	for _, seed := range []uint64{36229, 64240} {
+		tell(t, seed)
+	}
+}
+
 func tell(t *testing.T, seed uint64) {
 	s := &story{t: t, random: rand.New(rand.NewPCG(seed, 0)), live: empty(), mirror: empty()}
 	defer func() {
