@@ -2,6 +2,7 @@ package admin
 
 import (
 	"crypto/rand"
+	"errors"
 	"io"
 	"net/http"
 	"path/filepath"
@@ -26,10 +27,10 @@ func (h *backupHandler) unpack(body io.Reader) (*backup.Backup, error) {
 	go func() {
 		ended <- contain.Run(func() (err error) {
 			b, err = backup.Read(lent, filepath.Join(h.Scratch, rand.Text()))
-			if err != nil {
+			if errors.Is(err, backup.ErrNotWhole) {
 				return refusal(http.StatusBadRequest, "%v", err)
 			}
-			return nil
+			return err
 		})
 	}()
 	for {
