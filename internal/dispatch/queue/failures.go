@@ -315,7 +315,7 @@ func (w *worker) benchTime() time.Duration {
 	return min(least<<min(w.benchings, 8), longestRest)
 }
 
-// whyUnserved is the answer for a job that no worker can take.
+// whyUnserved is the answer for a job that no worker can take. That says nothing against its source, so it may be retried.
 func (q *Queue) whyUnserved(now time.Time, j *job) wire.Answer {
 	if q.disks.Refusal != "" {
 		return wire.Answer{Key: j.key, Retry: true, Failure: q.disks.Refusal}
@@ -325,5 +325,5 @@ func (q *Queue) whyUnserved(now time.Time, j *job) wire.Answer {
 			return wire.Answer{Key: j.key, Retry: true, Failure: fmt.Sprintf("%s: %s", w.id, cmp.Or(w.fault(now), "it does not answer"))}
 		}
 	}
-	return wire.Answer{Key: j.key, Retry: len(q.holders) < len(q.hosts) || j.expect != nil, Failure: fmt.Sprintf("no node that is up has the encoder %q", j.plan.Build)}
+	return wire.Answer{Key: j.key, Retry: true, Failure: fmt.Sprintf("no node that is up has the encoder %q", j.plan.Build)}
 }

@@ -34,6 +34,9 @@ func (b books) Title(id media.TitleID) (*media.Title, bool, error) {
 	if strings.HasPrefix(string(id), "film") {
 		title.Plan.StandIn, title.Plan.Source, title.Plan.Build = nil, &media.Source{Location: b[whereabouts].Digest.String()}, filmBuild
 	}
+	if id == "film-of-a-lost-build" {
+		title.Plan.Build = "ffmpeg/0"
+	}
 	if strings.HasSuffix(string(id), "dubbed") {
 		title.Plan.Listed = append(slices.Clone(plan.Tracks()), media.Track{Rendition: media.Audio.Track(0), Price: 50 * time.Millisecond})
 	}

@@ -259,6 +259,17 @@ func TestAViewerWhoIsWatchingIsNotRefusedForFullDisks(t *testing.T) {
 	require.Empty(t, r.answers[0].Message.Failure)
 }
 
+// Its source is sound, and a node or a worker with that build can start at any time.
+func TestATitleWhoseEncoderNoNodeHasIsRefusedWithARetryHint(t *testing.T) {
+	r := newRig(t, 3, 8)
+	watching := wire.Ask{Key: key("film-of-a-lost-build", 5), Need: wire.Segment, Start: wire.Continues}
+	r.ask(1, watching)
+	r.restate(watching, 4*time.Second)
+	require.NotEmpty(t, r.answers)
+	require.Contains(t, r.answers[0].Message.Failure, `has the encoder "ffmpeg/0"`)
+	require.True(t, r.answers[0].Message.Retry)
+}
+
 func TestJobThatNoWorkerCanTakeIsRefusedAnewUntilOneCan(t *testing.T) {
 	r, k := newRig(t, 3, 8), key("t", 0)
 	r.fault = "the disk is stalled"
