@@ -197,6 +197,9 @@ func (h *trackHandler) planTracks(current *media.Title, change trackChange, cmd 
 	if current.Held != "" && !unchanged {
 		result.Notes = []string{api.StagedNote}
 	}
+	if slices.ContainsFunc(cmd.Relocate, func(move ledger.Relocation) bool { return move.From.Location != move.To.Location }) {
+		result.Notes = append(result.Notes, "The file's new location is recorded.")
+	}
 	described := slices.Concat(result.Tracks, importer.Describe(current))
 	for _, r := range affected {
 		at := slices.IndexFunc(described, func(t api.Track) bool { return t.Rendition == r.String() })

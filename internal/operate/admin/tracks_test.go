@@ -79,6 +79,10 @@ func TestAddingAFileAgainOnlyMovesIt(t *testing.T) {
 	assert.True(t, again.Unchanged)
 	assert.Equal(t, namesOf(first.Tracks), namesOf(again.Tracks))
 	assert.Equal(t, "/library/moved/de.srt", f.mustTitle(t, "film").Tracks[4].Source)
+
+	const moved = "The file's new location is recorded."
+	assert.Contains(t, again.Notes, moved)
+	assert.NotContains(t, f.addSubtitles(t, "/library/moved/de.srt", "de").Notes, moved)
 }
 
 func TestAFileThatHasMovedNeedsItsLanguageNoSecondTime(t *testing.T) {
