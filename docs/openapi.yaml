@@ -7,7 +7,7 @@ info:
     Every node serves the whole API. Times are in seconds unless a field's name says otherwise, and fields may be added
     to any answer. A parameter or a field that a request does not take is refused.
     Every change is durable once it is answered, and safe to repeat after a 503.
-    The answer to every GET has the header `Wick-Place`. A change that would release a title, lift or widen its dates,
+    The answer to every GET under /api/v1 has the header `Wick-Place`. A change that would release a title, lift or widen its dates,
     replace or delete its media, or undelete it must send that back, and then undoes nothing that was decided since.
     The URLs that viewers use are in http.md.
 security: [{token: []}]
@@ -63,7 +63,7 @@ paths:
       operationId: getTitle
       tags: [Titles]
       summary: Gives a title's source, tracks, revisions, size and health
-      description: In all paths, a title's id stands for its current revision, and one such as `film~1` names a revision. It takes the admin token, or one with the role `titles`.
+      description: In the API's paths, a title's id stands for its newest revision, even a staged one, and one such as `film~1` names a revision. It takes the admin token, or one with the role `titles`.
       parameters:
         - {name: id, in: path, required: true, schema: {type: string}}
         - {name: stale, in: query, schema: {type: integer, enum: [1]}, description: 'Answer from this node''s ledger as it is, with no need of a majority while its read lease lasts.'}
@@ -946,7 +946,7 @@ components:
         duration: {type: number, description: Seconds.}
         popularity: {type: number}
         segments: {type: integer, description: In each rendition.}
-        segment_duration: {type: number, description: 'That of every segment but the last, in seconds.'}
+        segment_duration: {type: number, description: 'That of every segment but the last and those beside a cue, in seconds.'}
         state: {type: string, enum: [available, withdrawn, embargoed, expired]}
         available_from: {type: string, format: date-time}
         available_until: {type: string, format: date-time}
@@ -1157,7 +1157,7 @@ components:
       description: Names titles. An id such as film~1 names one revision. A change is made to all of them. After a 412 it was made to all but the titles which that lists, and after any other 4xx to none. After a 503 it may have been made, and is safe to repeat.
       required: [ids]
       properties:
-        ids: {type: array, items: {type: string}, description: 'Up to 500,000, in up to 32 MiB.'}
+        ids: {type: array, items: {type: string}, description: 'Up to 500,000 unless the operation states a lower limit, in up to 32 MiB.'}
     Import:
       type: object
       description: An import that a node runs, or has run.
@@ -1621,7 +1621,7 @@ components:
         duration: {type: number, description: Seconds.}
         popularity: {type: number}
         segments: {type: integer, description: In each rendition.}
-        segment_duration: {type: number, description: 'That of every segment but the last, in seconds.'}
+        segment_duration: {type: number, description: 'That of every segment but the last and those beside a cue, in seconds.'}
         state: {type: string, enum: [available, withdrawn, embargoed, expired]}
         available_from: {type: string, format: date-time}
         available_until: {type: string, format: date-time}

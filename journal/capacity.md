@@ -86,3 +86,5 @@ Beside that trial, six other cores were flooded with a script for 100 fixed play
 
 ## The estimate
 `wick estimate` multiplies measured costs by the segments that the same viewers are first to ask for. Running the scheduler's simulation instead takes about 11 minutes for 25,000 viewers. Its allowance of 10% for lead-in and unfetched lookahead was a guess, of which the trials above explain 6 points. Held against [128 cores of real video](separate-machines.md), its price of a segment was within 10% (4.6 s against 5.0), but it gave 76 busy slots where 101 were, at 83% of the wanted bitrate. Its viewers keep their rungs, and real players change them, which takes new decoders and strands lookahead. So the slots for full quality now have a factor of 1.35, which is a fit to that one run. On a busy machine it twice put 360p above 480p, by 10 and 20%, so it needs an idle one.
+
+The scheduler's simulation gives a check that the factor was not fitted to (`test/evening/estimate_test.go`): 300 viewers of 1,600 titles, at the prices of 1080p masters. On the 83 slots for no refusals, nobody was refused. On the 239 for full quality, everybody got the whole ladder, and 142 slots were busy at the peak where the estimate gave 203. So there it errs on the safe side, by 43%. No second run of real video has checked it.

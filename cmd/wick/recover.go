@@ -31,8 +31,8 @@ func recoverCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "recover",
 		Short: "Go on after a majority of nodes lost their folders",
-		Long: `A cluster heals by itself unless a majority of its nodes lost their folders. Then it waits,
-because the survivors may lack segments that were saved.
+		Long: `A cluster heals by itself once a majority of its nodes are up with their folders. Until then it
+waits, because the survivors may lack segments that were saved. Run this if no such majority can return.
 
 Start every node, the lost ones on empty folders, and run this to see what is left. With
 --accept-loss, the cluster goes on from the best surviving ledger, or from nothing if none survives.

@@ -36,7 +36,7 @@ func remoteCommand(cmd *cobra.Command, run func(cmd *cobra.Command, args []strin
 	r := &remote{}
 	cmd.Flags().StringVar(&r.server, "server", "", "`URL` of any node, or several with commas between (default "+defaultServer+", or a member of --cluster)")
 	cmd.Flags().StringVar(&r.token, "token", "", "admin token; prefer WICK_TOKEN, which other users can't see")
-	cmd.Flags().StringVar(&r.clusterFile, "cluster", "", "cluster `FILE`, in place of --server and --token")
+	cmd.Flags().StringVar(&r.clusterFile, "cluster", "", "cluster `FILE`, in place of --token; its members are the default for --server")
 	cmd.Flags().BoolVar(&r.inClear, "token-in-clear", false, "send the token to other machines over plain HTTP, on a network that you trust")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		defer endOnSecondSignal(cmd.Context())()

@@ -37,8 +37,9 @@ until you have copied those to the machines, and restart the nodes in turn. Ever
 then worth nothing. Run this after your file has leaked, or to end the secret that the machines of a
 cluster from release 0.4 share.
 
-The admin token and the signing keys change too. If the command is interrupted, run it again:
-every run ends with a secret that it drew itself.`,
+The admin token and the signing keys change too, but the old ones work until --grace ends. After a
+leak, give --grace 0. If the command is interrupted, run it again: every run ends with a secret that
+it drew itself.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error { return r.run(cmd.Context()) },
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/wick-cluster/wick/internal/dispatch/admission"
 	"github.com/wick-cluster/wick/internal/known"
 	"github.com/wick-cluster/wick/internal/measure/bench"
+	"github.com/wick-cluster/wick/internal/media"
 	"github.com/wick-cluster/wick/test/evening"
 )
 
@@ -104,6 +105,15 @@ func TestAFullClusterOfRealVideoKeepsNobodyWaiting(t *testing.T) {
 	all := evenings(t, c, 3)
 	assert.Less(t, all.Stalls(), 0.0002)
 	known.Excess(t, float64(all.Slow)/float64(all.Requests), 0, 0.3)
+}
+
+// These are about the mean prices of a catalogue of which a fifth is 4K or ProRes.
+func TestAFullClusterOfCostlyMastersStallsNobody(t *testing.T) {
+	prices, err := media.ParsePriceList("360p=3.6,480p=3.9,720p=4.5,1080p=5.6,audio=0.05,lite=2.4,lead-in=2,scatter=0.6")
+	require.NoError(t, err)
+	c := realVideo(t, 123, bench.Mixed)
+	c.Slots, c.Prices, c.Ramp, c.Duration = 128, prices, 45*time.Second, 75*time.Second
+	known.Excess(t, evenings(t, c, 3).Stalls(), 0.001, 0.01)
 }
 
 // They ask for no segment in their first minute, just as a crawler of playlists never does.

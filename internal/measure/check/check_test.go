@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/wick-cluster/wick/internal/known"
 	"github.com/wick-cluster/wick/internal/measure/bench"
 	"github.com/wick-cluster/wick/internal/measure/bench/benchtest"
 	"github.com/wick-cluster/wick/internal/measure/record"
@@ -295,6 +296,18 @@ func TestAWithdrawnTitleMustNotPlay(t *testing.T) {
 		opts.Stated = append(opts.Stated, stating(record.CutOff, node, 26, 29).Stated...)
 		assert.Equal(t, owed, !judged(t, opts).OK(), "%s was cut off", node)
 	}
+}
+
+// A takedown that has returned holds at once, on every node. In this record, n1 serves a start at 30 s.
+func TestATitleThatPlaysAfterItsTakedownReturnedIsAlwaysReported(t *testing.T) {
+	justAfter := judged(t, stating(record.Withdrawn, "t", 29, 40))
+	opts := stating(record.Withdrawn, "t", 27, 40)
+	opts.Stated = append(opts.Stated, stating(record.CutOff, "n1", 26, 29).Stated...)
+	cutOff := judged(t, opts)
+	known.Bug(t, "Should NOT be empty", func(t require.TestingT) {
+		assert.NotEmpty(t, justAfter.Broken())
+		assert.NotEmpty(t, cutOff.Broken())
+	})
 }
 
 func TestOnlyTheDeletedRevisionMayBeMissing(t *testing.T) {

@@ -22,7 +22,7 @@ type Title struct {
 	Duration   float64 `json:"duration"` // seconds
 	Popularity float64 `json:"popularity"`
 	Segments   int     `json:"segments"` // in each rendition
-	// SegmentDuration is that of every segment but the last, in seconds.
+	// SegmentDuration is that of every segment but the last and those beside a cue, in seconds.
 	SegmentDuration float64   `json:"segment_duration"`
 	State           string    `json:"state" enum:"available,withdrawn,embargoed,expired"`
 	AvailableFrom   time.Time `json:"available_from,omitzero"`
@@ -173,7 +173,7 @@ func (d *Date) UnmarshalJSON(text []byte) error {
 // A change is made to all of them. After a 412 it was made to all but the titles which that lists, and after any
 // other 4xx to none. After a 503 it may have been made, and is safe to repeat.
 type IDs struct {
-	IDs []string `json:"ids"` // up to 500,000, in up to 32 MiB
+	IDs []string `json:"ids"` // up to 500,000 unless the operation states a lower limit, in up to 32 MiB
 }
 
 // Catalog is something to import: a catalogue file, or the videos under a prefix of a bucket.

@@ -18,8 +18,8 @@ var (
 		{"q", "string", "Up to 400 characters.", nil},
 		stale,
 	}})
-	// GetTitle gives a title's source, tracks, revisions, size and health. In all paths, a title's id stands
-	// for its current revision, and one such as `film~1` names a revision.
+	// GetTitle gives a title's source, tracks, revisions, size and health. In the API's paths, a title's id stands
+	// for its newest revision, even a staged one, and one such as `film~1` names a revision.
 	GetTitle = route[None, Title]("getTitle", "GET /titles/{id}", Options{Role: RoleTitles, Query: []Parameter{
 		stale,
 		{"down", "string", "Nodes such as `n2,n3`, for `out_of_reach`.", nil},

@@ -7,7 +7,7 @@ info:
     Every node serves the whole API. Times are in seconds unless a field's name says otherwise, and fields may be added
     to any answer. A parameter or a field that a request does not take is refused.
     Every change is durable once it is answered, and safe to repeat after a 503.
-    The answer to every GET has the header `Wick-Place`. A change that would release a title, lift or widen its dates,
+    The answer to every GET under /api/v1 has the header `Wick-Place`. A change that would release a title, lift or widen its dates,
     replace or delete its media, or undelete it must send that back, and then undoes nothing that was decided since.
     The URLs that viewers use are in http.md.
 security: [{token: []}]
