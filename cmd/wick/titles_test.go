@@ -15,6 +15,7 @@ import (
 func TestARepeatedDeletionOfOldRevisionsLooksAgainAndSaysWhatIsLeft(t *testing.T) {
 	for want, left := range map[string]api.Deleting{
 		"Access Denied":     {Revisions: 1, Archive: true, Remains: []api.Leftover{{Revisions: []string{"film~1"}, Reason: "Access Denied"}}},
+		"a recovery lost":   {LostRevisionsAt: []string{"n3"}},
 		"--folders-gone n3": {Lost: []api.LostFolder{{Node: "n3", Revisions: []string{"film~1"}}}},
 	} {
 		var repeated atomic.Bool

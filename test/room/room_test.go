@@ -121,10 +121,14 @@ func TestOneMoreMachineIsEnoughForAFullCluster(t *testing.T) {
 	c := rig.Up(t, rig.Options{})
 	disks := c.MountDisksOf("1G")
 	saved := rig.Saved{}
-	// Six starts take all 48 slots. More would wait in line, and could rightly be refused.
-	for keys := range slices.Chunk(c.NewTitles(120), 6) {
-		for i, reply := range rig.BeginAll(keys, c.Nodes...) {
-			saved[keys[i]] = (<-reply).Whole(t)
+	for keys := range slices.Chunk(c.NewTitles(120), 20) {
+		for i, answer := range rig.BeginAll(keys, c.Nodes...) {
+			reply := <-answer
+			if reply.Status != http.StatusOK { // so many starts take the slots nearly all of their deadline
+				reply.Refused(t)
+				reply = c.Nodes[i%len(c.Nodes)].Segment(keys[i])
+			}
+			saved[keys[i]] = reply.Whole(t)
 		}
 	}
 	unsaved := c.NewTitle()

@@ -348,6 +348,7 @@ func TestNodesThatWereGivenUpAreWaitedForAsLongAsTheBackupSays(t *testing.T) {
 		c.elect(2)
 		time.Sleep(2 * DefaultLength)
 		c.elect(3)
+		c.noteLost(long.Current) // as a restore does before it merges
 		c.commit(ledger.Command{Settings: []ledger.Setting{long.Setting(), ledger.Reopen(recovered)}})
 		c.takeDown(withdrawal)
 		require.GreaterOrEqual(t, time.Since(began), long.Current)

@@ -1,6 +1,7 @@
 package demand
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -23,8 +24,8 @@ func (waiter *Waiter) lastCall() time.Time { return waiter.arrived.Add(lastCallA
 //     would end its playback, so it waits for a slow majority, and for room on the disks.
 //   - A newcomer was promised an answer in time, so it is refused whatever holds it up. If that is only its own
 //     encode, it gets encodeGrace more, and a player that would skip the segment is not refused for it.
-//   - A request that may be either is taken for a viewer who is watching, unless it came when the majority was gone.
-//     Nobody was promised more than a refusal in time then.
+//   - A request that may be either is taken for a viewer who is watching, unless an outage has refused it already and
+//     it came again before that ended.
 //   - Once the promised time has passed anyway, a newcomer that would skip the segment, or that reached this table
 //     late, is treated like a viewer who is watching.
 func (t *Table) refusal(now time.Time, waiter *Waiter) error {
@@ -122,6 +123,10 @@ func (t *Table) restate(now time.Time, newEpoch bool) {
 		if waiter.viewer != 0 && waiter.hasNotPlayed() {
 			t.noteRefusal(now, waiter)
 		}
-		waiter.wake(Outcome{Start: waiter.Starts}, t.refusal(now, waiter))
+		err := t.refusal(now, waiter)
+		if waiter.viewer != 0 && errors.Is(err, ErrNoMajority) {
+			t.inOutage.Put(now, visitOf(waiter.viewer, waiter.wait.ask.Key), struct{}{})
+		}
+		waiter.wake(Outcome{Start: waiter.Starts}, err)
 	}
 }

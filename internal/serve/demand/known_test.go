@@ -65,6 +65,11 @@ func TestANodeThatRunsOnlyNowAndThenRefusesAStartInTime(t *testing.T) {
 	known.Excess(t, p.now.Sub(r.Arrived), 3*time.Second, 3200*time.Millisecond)
 }
 
+func TestAWatcherFromAnotherNodeIsNotRefusedAgainOnceAnOutageHasEnded(t *testing.T) {
+	answer := repeatAsAnOutageEnds(request())
+	known.Bug(t, "no majority", func(t require.TestingT) { require.NoError(t, answer) })
+}
+
 func TestAStartOfAPlayerThatSkipsIsAnsweredInTime(t *testing.T) {
 	answered := answeredInTime(demand.Hint{Skips: true}, demand.Surroundings{}, goesOn)
 	known.Bug(t, "Should be true", func(t require.TestingT) { require.True(t, answered) })

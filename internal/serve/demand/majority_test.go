@@ -105,17 +105,21 @@ func TestAWatcherOutwaitsANewLeadersFirstCommit(t *testing.T) {
 }
 
 func TestWhatMayBeASeekIsAnsweredInTimeThoughTheMajorityReturnsMeanwhile(t *testing.T) {
+	require.ErrorIs(t, repeatAsAnOutageEnds(request()), demand.ErrNoMajority)
+	require.NoError(t, repeatAsAnOutageEnds(watching()))
+}
+
+// repeatAsAnOutageEnds gives the answer after 2.9 s to a request just after a saved segment, which an outage has refused once.
+func repeatAsAnOutageEnds(r demand.Request) (answer error) {
 	p := newAdmissionRig(wire.View{})
 	p.pass(time.Second)
-	for end := p.now.Add(4 * time.Second); p.now.Before(end); p.Tick(p.now) {
+	r.Viewer, r.Admitted, r.Arrived = 7, p.now.Add(-time.Minute), p.now
+	p.Await(p.now, r, demand.Surroundings{Follows: true}, func(demand.Outcome, error) {})
+	for end := p.now.Add(3 * time.Second); p.now.Before(end); p.Tick(p.now) {
 		p.now = p.now.Add(demand.TickEvery)
 	}
-	var ofSeek, ofWatcher error
-	seek, watcher := request(), watching()
-	seek.Arrived, watcher.Arrived = p.now, p.now
-	p.Await(p.now, seek, demand.Surroundings{Follows: true}, func(_ demand.Outcome, err error) { ofSeek = err })
-	p.Await(p.now, watcher, demand.Surroundings{Follows: true}, func(_ demand.Outcome, err error) { ofWatcher = err })
+	r.Arrived = p.now
+	p.Await(p.now, r, demand.Surroundings{Follows: true}, func(_ demand.Outcome, err error) { answer = err })
 	p.pass(2900 * time.Millisecond)
-	require.ErrorIs(t, ofSeek, demand.ErrNoMajority)
-	require.NoError(t, ofWatcher)
+	return answer
 }

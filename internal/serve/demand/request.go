@@ -201,7 +201,9 @@ func (t *Table) join(now time.Time, request wire.Request, r Request, follows boo
 		mayHavePlayed: r.Viewer != 0 && r.Key.Index > 0 && r.Arrived.Sub(r.Admitted) >= UnsavedAfter,
 	}
 	waiter.follows = follows || t.mayHavePlayedOnFullDisks(now, r, waiter)
-	waiter.inOutage = t.majorityIsGone(now, waiter) && !t.pauses.endsAt(now)
+	if t.majorityIsGone(now, waiter) {
+		_, waiter.inOutage = t.inOutage.Get(now, visitOf(r.Viewer, r.Key))
+	}
 	w.waiters = append(w.waiters, waiter)
 	return waiter
 }

@@ -53,6 +53,7 @@ type Table struct {
 	born, beat    time.Time
 	served        fading.Map[visit, int]              // requests that have not been continued
 	refused       fading.Map[visit, struct{}]         // starts that had tickets
+	inOutage      fading.Map[visit, struct{}]         // requests with tickets that were refused for want of a majority
 	viewers       fading.Map[wire.ViewerID, struct{}] // who got video
 	vouched       time.Time                           // when the coordinator last heard of them all
 	untold        []wire.RefusedStart                 // until the next heartbeat
@@ -127,7 +128,7 @@ type Waiter struct {
 	leaps    bool // as in Surroundings
 	skips    bool // its player would not ask again
 	probes   bool // it wants only the headers
-	inOutage bool // it came when the majority was known to be gone
+	inOutage bool // it repeats one that was refused in an outage, which has yet to end
 	viewer   wire.ViewerID
 	wait     *wait
 	arrived  time.Time

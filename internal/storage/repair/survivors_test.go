@@ -125,6 +125,7 @@ func TestALostRevisionHoldsUpNoDrainOnceItsTitleIsBack(t *testing.T) {
 	c.Import(copiestest.Length)
 	c.startAll()
 	require.Eventually(t, func() bool { return c.Ledger.Bequeaths(1) && c.Ledger.Bequeaths(2) }, patience, poll)
+	require.Equal(t, string(c.segments[0].Key.Title), c.Ledger.AwaitedTitles(1))
 
 	c.Drain(1)
 	c.Drain(2)
