@@ -80,7 +80,11 @@ func glance() (context.Context, context.CancelFunc) {
 func (n *Node) Ready() bool {
 	ctx, cancel := glance()
 	defer cancel()
-	return n.API.TakesCommands(ctx) == nil
+	err := n.API.TakesCommands(ctx)
+	if err != nil && strings.Contains(err.Error(), "disk stalled") { // which turns away commands, but no viewers
+		err = n.API.Ready(ctx)
+	}
+	return err == nil
 }
 
 // Status is the node's status, or the zero value if it gives none.
