@@ -127,6 +127,7 @@ func (h *tokenHandler) rotateToken(r *http.Request, req api.RotateRequest) (api.
 		return api.Token{}, err
 	}
 	if result.Repeated {
+		h.awaitFirstAnswer(r.Context())
 		return api.Token{}, errSecretLost
 	}
 	h.Log.Info("admin token rotated", "grace_seconds", grace)

@@ -126,3 +126,26 @@ func TestADrainIsMadeOnceThoughItsClientHangsUp(t *testing.T) {
 		require.Equal(t, 1, nodes.drains)
 	})
 }
+
+func TestTheRepeatOfACreationThatIsUnderWayGetsItsSecret(t *testing.T) {
+	for route, body := range map[string]string{"POST /tokens/new": "", "POST /webhooks/new": `{"url": "https://cms.example/hook"}`} {
+		f := newFollower(t)
+		create := func() string {
+			return f.sendWith(t, route, body, api.IdempotencyHeader, "one").Body.String()
+		}
+		late, repeated := &lateResult{Committer: f}, make(chan string, 1)
+		late.meanwhile = func() {
+			held, release := context.WithCancel(t.Context())
+			late.meanwhile = release
+			go func() {
+				defer release()
+				repeated <- create()
+			}()
+			<-held.Done()
+		}
+		f.handler.Commit = late
+		first := create()
+		assert.Regexp(t, `"(token|secret)":`, first)
+		assert.Equal(t, first, <-repeated)
+	}
+}

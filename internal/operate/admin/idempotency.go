@@ -44,6 +44,9 @@ const (
 	// or a proxy gives up on it, since it may have the only copy of a new token.
 	keepAnswerTimeout = 20 * time.Second
 	keepAnswerPause   = time.Second
+	// firstAnswerWait is how long a repeat waits for the first attempt to keep its answer.
+	firstAnswerWait  = 5 * time.Second
+	firstAnswerPause = 20 * time.Millisecond
 )
 
 var (
@@ -101,6 +104,19 @@ func (d *decider) firstPlace(ctx context.Context, arrived member.LogIndex) (memb
 	}
 	place, _ := binary.Uvarint(first.Answer)
 	return member.LogIndex(place), nil
+}
+
+// awaitFirstAnswer gives an earlier attempt that drew a secret time to keep its answer, which serveOnce then sends.
+func (d *decider) awaitFirstAnswer(ctx context.Context) {
+	k := callerOf(ctx).keyed
+	ctx, cancel := context.WithTimeout(ctx, firstAnswerWait)
+	defer cancel()
+	for k != nil && d.current(ctx) == nil {
+		_, kept, err := d.Ledger.ResultOf(k.derive("answer"))
+		if kept || err != nil || !sleep.For(ctx, firstAnswerPause) {
+			return
+		}
+	}
 }
 
 // keptAnswer is what the ledger holds of an answer.

@@ -550,3 +550,25 @@ func TestAddingAnImportedFileThatHasChangedOrMovedReplacesItsTrack(t *testing.T)
 		}
 	}
 }
+
+func TestTheImportThatRestrictsAFilmGivesItNoOpenTitleUnderAListedID(t *testing.T) {
+	for column, date := range map[string]string{"available_from": "2999-01-01", "available_until": "2001-01-01"} {
+		s := newShelf(t, map[string]string{"/library/a.mp4": "film"})
+		rows := "id,name,source," + column + "\ncms,The Film,/library/a.mp4,"
+		s.must(api.Catalog{}, rows+"\n")
+		s.must(api.Catalog{}, rows+date+"\na,The Film,/library/a.mp4,\n")
+		assert.Empty(t, s.onAir(), column)
+	}
+}
+
+func TestASidecarThatACopyReplacedStaysOutOnceThatIsRemoved(t *testing.T) {
+	s := newShelf(t, map[string]string{"/library/a.mp4": "film", "/library/a.de.srt": "words", "/elsewhere/a.de.srt": "words"})
+	s.must(api.Catalog{}, sourceRow("a", "/library/a.mp4"))
+	_, err := s.client.AddTrack(t.Context(), "a", api.NewTrack{Source: "/elsewhere/a.de.srt", TrackLabels: api.TrackLabels{Language: new("de")}})
+	require.NoError(t, err)
+	_, err = s.client.RemoveTrack(t.Context(), "a", "de")
+	require.NoError(t, err)
+	s.files["/library/a.de.srt"] = "corrected"
+	s.must(api.Catalog{Replace: true}, sourceRow("a", "/library/a.mp4"))
+	assert.Len(t, s.filesOf("a").Live.Plan.Listed, 1)
+}

@@ -148,7 +148,7 @@ func (h *tokenHandler) createToken(r *http.Request) (api.Token, error) {
 	arrived := h.Ledger.Applied()
 	result, err := h.decide(r.Context(), func(cmd *ledger.Command) error {
 		if h.restOnName(cmd, name) != "" {
-			return refusal(http.StatusConflict, "there is a token named %q already: revoke it first", name)
+			return h.unlessRepeated(r.Context(), cmd, "", refusal(http.StatusConflict, "there is a token named %q already: revoke it first", name))
 		}
 		if err := h.refuseIfRevokedSince(arrived, name); err != nil && callerOf(r.Context()).place == 0 { // a place gets 412
 			return err
@@ -163,6 +163,7 @@ func (h *tokenHandler) createToken(r *http.Request) (api.Token, error) {
 		return api.Token{}, err
 	}
 	if result.Repeated {
+		h.awaitFirstAnswer(r.Context())
 		return api.Token{}, errSecretLost
 	}
 	return api.Token{Token: token}, nil

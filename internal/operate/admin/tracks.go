@@ -218,7 +218,8 @@ func refuseTracks(err error) error {
 	return refusal(http.StatusBadRequest, "%v", err)
 }
 
-// movedFiles notes where a file that was added again now lies.
+// movedFiles notes where a file that was added again now lies. It does so once for all of the file's tracks, since
+// the ledger refuses a move from a place that the file has left.
 func movedFiles(current *media.Title, plan *media.Plan) (moves []ledger.Relocation) {
 	for _, track := range plan.Listed {
 		old := current.Plan.Track(track.Rendition)
@@ -227,7 +228,9 @@ func movedFiles(current *media.Title, plan *media.Plan) (moves []ledger.Relocati
 		}
 		was := current.Plan.OfFile(old.File).Source
 		now := plan.OfFile(track.File).Source
-		if was.Location != now.Location || was.Fingerprint != now.Fingerprint {
+		differs := was.Location != now.Location || was.Fingerprint != now.Fingerprint
+		isNoted := slices.ContainsFunc(moves, func(move ledger.Relocation) bool { return move.From.SameRecord(was) })
+		if differs && !isNoted {
 			moves = append(moves, ledger.Relocation{ID: track.ID, From: was, To: *now})
 		}
 	}

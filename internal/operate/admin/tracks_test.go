@@ -7,6 +7,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -267,5 +268,24 @@ func TestAnUndeletionAndAReencodeGiveNewNames(t *testing.T) {
 			f.importWith(t, api.Catalog{Undelete: true}, rows)
 			requireNew()
 		}
+	}
+}
+
+func TestAnAddedFileWithTwoTracksMoves(t *testing.T) {
+	s := newShelf(t, map[string]string{"/library/a.mp4": "film", "/old/dub.flac": "dub", "/new/dub.flac": "dub"})
+	s.must(api.Catalog{}, sourceRow("a", "/library/a.mp4"))
+	s.handler.tracks.ProbeTracks = func(_ context.Context, _ *media.Plan, location string) (media.Plan, []string, error) {
+		mix := recipe.Recipe{AudioTracks: []recipe.Audio{{Feeds: []recipe.Feed{{}}}, {Feeds: []recipe.Feed{{}}, Surround: true}}}
+		plan, err := s.plan(location, mix, []media.Track{{Rendition: media.Audio.Track(0), Price: time.Second}, {Rendition: media.Audio.Track(1), Price: time.Second}})
+		return plan, nil, err
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+	defer cancel()
+	for _, place := range []string{"/old/dub.flac", "/new/dub.flac"} {
+		_, err := s.client.AddTrack(ctx, "a", api.NewTrack{Source: place, TrackLabels: api.TrackLabels{Language: new("fr")}})
+		require.NoError(t, err)
+		tracks := s.mustTitle(t, "a").Tracks
+		require.Len(t, tracks, 3)
+		assert.Equal(t, []string{place, place}, []string{tracks[1].Source, tracks[2].Source})
 	}
 }

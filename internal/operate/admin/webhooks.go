@@ -39,7 +39,7 @@ func (h *webhookHandler) addWebhook(r *http.Request, req api.WebhookRequest) (ap
 	result, err := h.decide(r.Context(), func(cmd *ledger.Command) error {
 		h.restOn(cmd, setting.Name)
 		if _, taken := h.Ledger.Setting(setting.Name); taken {
-			return refusal(http.StatusConflict, "there is a webhook named %q already: remove it first", name)
+			return h.unlessRepeated(r.Context(), cmd, "", refusal(http.StatusConflict, "there is a webhook named %q already: remove it first", name))
 		}
 		if !h.restOnRoom(cmd, ledger.WebhookPrefix, webhook.MaxHooks, anySetting) {
 			return refusal(http.StatusConflict, "there are %d webhooks already: remove one first", webhook.MaxHooks)
@@ -51,6 +51,7 @@ func (h *webhookHandler) addWebhook(r *http.Request, req api.WebhookRequest) (ap
 		return api.Webhook{}, err
 	}
 	if result.Repeated {
+		h.awaitFirstAnswer(r.Context())
 		return api.Webhook{}, errSecretLost
 	}
 	return api.Webhook{Name: name, URL: source.Redact(hook.URL), Secret: hook.Secret()}, nil

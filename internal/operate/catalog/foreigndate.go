@@ -58,6 +58,9 @@ var (
 		`^`+fullYearPattern+`[年년] ?(?P<m>\d\d?)[月월]`,
 	)
 	isoMoment    = regexp.MustCompile(`^\d{4}-\d\d-\d\d([t ]\d\d:[-+\d:.z]+)?$`)
+	opensAsDate  = regexp.MustCompile(`^((\pL+\.?, )?\d+\pL{0,2}[-./ ]|\pL+\.? \d\d?[.,] )`)
+	frameSize    = regexp.MustCompile(`\d{4} ?[x×] ?\d`)
+	dateFiller   = regexp.MustCompile(`^(t|st|nd|rd|th|er|of|de|at|[ap]m|uhr|h|[年月日년월일]|(mon|tues?|wed(nes)?|thu(rs)?|fri|sat(ur)?|sun)(day)?)$`)
 	fullYear     = regexp.MustCompile(`\b\d{4}\b`)
 	clockAndZone = regexp.MustCompile(`(\d\d?:\d\d(?::\d\d)?)(?:\.\d+)? ?(?:([ap]m)\b|uhr|h\b)? ?(?:(?:gmt|utc)? ?([-+])(\d\d?):?(\d\d)?\b|[(\[]?(\pL+))?`)
 
@@ -170,6 +173,12 @@ func readMonth(text string) (month int, isGuess bool) {
 		return at + 1, false
 	}
 	return int(time.December), true
+}
+
+func isNoPartOfDate(word string) bool {
+	_, isNoMonth := readMonth(word)
+	_, isZone := zoneHours[word]
+	return isNoMonth && !isZone && !dateFiller.MatchString(word)
 }
 
 // withClock adds the time of day, if the text after the day has one.

@@ -18,12 +18,16 @@ const (
 	foreignStart   = `\b(ab|von|seit|vanaf|desde|dal|dès|partir|från|fra|od)\b|start\b|startdat|beginn|freigabe|veröffentlich|erschein|erschien|ausstrahl|` +
 		`début|sortie|diffusion|mise en ligne|in[ií]cio|inizio|estren|estreia|lanzamiento|lançamento|uscita|pub+li[ck]a|premi[eèä]r|` +
 		`начал|выход|премьер|публикац|релиз|開始|公開|配信|発売|开始|上映|上线|发布|시작|공개|개봉`
-	foreignEnd = `\b(bis|fin|fine|fim|hasta|até|tot|al|do|до|по)\b|ende\b|enddat|abl[aä]uf|frist|sperr|lösch|letzter|jusqu|retrait|retir|échéance|l[ií]mite|d[eé]s?publi|` +
+	foreignEnd = `\b(bis|fin|fine|fim|hasta|até|tot|al|до|по)\b|\bdo( dnia)?$|ende\b|enddat|abl[aä]uf|frist|sperr|lösch|letzter|jusqu|retrait|retir|échéance|l[ií]mite|d[eé]s?publi|` +
 		`caduc|venc|término|scad|verval|verloop|eind|slut|utgå|udløb|utløp|päätty|koniec|końc|wygaś|bitiş|срок|оконч|истеч|конец|снят|終了|期限|停止|结束|截止|到期|下线|종료|만료`
 	foreignHistory = `erstell|änder|aufnahme|sendedatum|aktualisier|hinzugefügt|hochgeladen|angelegt|bearbeitet|produkt|dreh|` +
 		`création|créé|modifi|ajout|tournage|mise à jour|enregistr|crea[cdzt]|actualiza|grabaci|\balta\b|añadid|inserim|aggiorna|registr|cria[çd]|atualiza|` +
 		`aangemaakt|gewijzigd|toegevoegd|skapad|ändrad|oprettet|opprettet|luotu|utworz|dodan|vytvoř|созда|измен|обновл|добавл|загруз|作成|更新|登録|撮影|创建|上传|등록|수정`
 )
+
+// endInContext has words that mean an end only beside others: "final date" and "private since", but not "final size" or "private notes".
+const endInContext = `\b(max|final)( | .* )?(date|day)\b|\b(dat[ae]|fecha) (max|final)\b|\bfinal( d[aeo]l?\b|$)|` +
+	`\b(inactiv(e|ated)|private|unlicen[cs]ed|unreleased|invalid(ated)?|suppressed|eol|dmca) ?(since|from|after|at|on|date|time)\b`
 
 var (
 	// restrictingHeading names a restriction, which any cell sets unless it is an unsetFlag.
@@ -34,7 +38,7 @@ var (
 		`archived|banned|hide|inactive|(on |legal )?hold|locked|offline|pulled|removed|retired|revoked|suspended|unreleased|withheld)( flag)?$`)
 	// freeHeading names the lack of one.
 	freeHeading = regexp.MustCompile(`\b(un|not? |non |never )(restrict|encrypt|protect|expir|embargo|drm)|drm ?free`)
-	unsetFlag   = regexp.MustCompile(`^(` + no + `|none|null|nil|nan|n a|na|never|clear|not required|unrestricted|unlimited|perpetual|worldwide|keine?|[0 ]*)$`)
+	unsetFlag   = regexp.MustCompile(`^(` + no + `|none|null|nil|nan|n a|na|clear|not required|unrestricted|keine?|[0 ]*)$`)
 	setFlag     = regexp.MustCompile(`^(1|t|true|y|yes|on|x|ja|wahr|oui|vrai|s[ií]|sim|да)$`)
 
 	// stateHeading restricts if a cell is a closedState.
@@ -50,12 +54,19 @@ var (
 	periodHeading = anyWord(`avail(s|able|ability)?|valid(ity)?|licen[cs](e|ed|ing)|rights|contract|term|period|window|visib(le|ility)`, foreignPeriod)
 	fromHeading   = anyWord(`start(s|ing)?|begin(s|ning)?|from|since|after|ab|seit|depuis|desde`)
 	startHeading  = anyWord(`publish(ed|ing)?|pub|schedul(e|ed|ing)|sunrise|online|live|released?|launch|air(s|ing)?|broadcast`, fromHeading.String(), foreignStart)
-	endHeading    = anyWord(`sunset|offline|off|out|down|delet(e|ed|ion)|remov(e|ed|al)|\w*until|before|to|till?|thru|through|end(s|ed|ing)?|stop(s|ped)?|finish(es)?|final|`+
-		`exp|deadline|due|limit|max|cutoff|kill(ed)?|purged?|drop(ped)?|pull(ed)?|clos(e|es|ed|ing|ure)|laps(e|es|ed)|leav(e|es|ing)|ceased?|terminat(es?|ed|ion)|renewal|retention|`+
+	endHeading    = anyWord(`sunset|offline|off|out|down|delet(e|ed|ion)|remov(e|ed|al)|\w*until|before|to|till?|thru|through|end(s|ed|ing)?|stop(s|ped)?|finish(es)?|`+
+		`exp|deadline|due|limit|cutoff|kill(ed)?|purged?|drop(ped)?|pull(ed)?|clos(e|es|ed|ing|ure)|laps(e|es|ed)|leav(e|es|ing)|ceased?|terminat(es?|ed|ion)|renewal|retention|`+
 		`archived?|ban(ned)?|(b?lock|trash|recall|retract|reject|discard|suspend|delist|unlist)(ed)?|cancel(l?ed|lation)?|(deactivat|discontinu)(ed?|ion)|disabled?|hid(e|den)|`+
-		`hold|(with)?held|paused|revo(ked?|cation)|suspension|not|last (day|date|chance|available|valid)`, foreignEnd)
+		`hold|(with)?held|paused|revo(ked?|cation)|suspension|not|last (day|date|chance|available|valid|online|live|playable|streaming)`, endInContext, foreignEnd)
 	// embargoHeading is that of a time in which a film does not play, so its end is a start.
 	embargoHeading = regexp.MustCompile(`embargo\b|embargo(ed)? ?(date|until|till?)|not ?before|` + foreignEmbargo)
+	// barHeading is that of anything which keeps a film off the air for as long as it lasts.
+	barHeading = regexp.MustCompile(`embargo|hold ?back|blackout|lock|\b(hold|ban)\b|sperr|` + foreignBlocked + `|` +
+		`(restrict|hid(e|den)|held|banned|private|suspen|paused|disabled|inactive|offline|down\b|withdr|\bun(publish|avail|list|releas)|\bnot\b|nicht).*` +
+		`(until|expir|\b(till?|to|thru|through|before|bis)\b|\bend)`)
+	expiryHeading = regexp.MustCompile(`expir|unpublish|` + endHeading.String())
+	// scopeHeading says where or how far a film may play.
+	scopeHeading = regexp.MustCompile(`restrict(ions?|ed to)$|availab(le|ility) ?(to|window)$`)
 
 	// timeHeading makes a date of a bare number, which elsewhere may be a size or an id.
 	timeHeading = regexp.MustCompile(`date\b|datum|termin\b|\b(date|dat[ao] d|fecha|timestamp|epoch|unix|utc)|\b(at|on)$|дата|日`)

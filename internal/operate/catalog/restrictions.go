@@ -50,6 +50,8 @@ type ignoredColumn struct {
 	heading                                  string
 	dates                                    dateMeaning
 	isRestriction, isState, isTime, isNumber bool
+	// "For ever" restricts nothing in an expiry or a scope. "Never" restricts only in an opening, which says when playing begins.
+	isExpiry, isScope, isOpening bool
 }
 
 func (h *header) ignoredColumns() (columns []ignoredColumn) {
@@ -79,6 +81,10 @@ func (c *ignoredColumn) interpret(heading string) {
 		c.dates = meaningOfDates(heading)
 		c.isTime = c.dates == startDate || c.dates == endDate || timeHeading.MatchString(heading)
 	}
+	isEnd, isBar := c.dates == endDate && expiryHeading.MatchString(heading), barHeading.MatchString(heading)
+	endsBar := isEnd && isBar
+	c.isExpiry, c.isOpening = isEnd && !isBar, endsBar || c.dates == startDate
+	c.isScope = scopeHeading.MatchString(heading)
 }
 
 func meaningOfDates(heading string) dateMeaning {
@@ -114,7 +120,7 @@ func (c *ignoredColumn) restricts(cell string, now time.Time) bool {
 	case c.dates == startDate && undecidedDate.MatchString(strings.ToLower(cell)):
 		return true
 	case endOfTime.MatchString(cell):
-		return false
+		return !c.isExpiry
 	}
 	if len(cell) <= maxDatedLength {
 		text := strings.ToLower(plainText(cell))
@@ -133,6 +139,14 @@ func (c *ignoredColumn) restricts(cell string, now time.Time) bool {
 }
 
 func (c *ignoredColumn) isUnset(cell string) bool {
+	switch strings.ToLower(cell) {
+	case "never":
+		return !c.isOpening
+	case "unlimited", "perpetual":
+		return c.isExpiry || c.isScope
+	case "worldwide":
+		return c.isScope
+	}
 	if c.isState && setFlag.MatchString(spaced(cell)) {
 		return true
 	}
@@ -147,6 +161,10 @@ func (c *ignoredColumn) datesIn(text string, now time.Time) []dateReading {
 	readings := readDates(formsFor(text), text, now)
 	if c.isTime && len(readings) == 0 {
 		readings = append(readDates(vagueDates, text, now), readCount(text)...)
+	}
+	standsAlone := c.dates == unknownDate && opensAsDate.MatchString(text) && !frameSize.MatchString(text)
+	if !c.isTime && !standsAlone { // as in "Top 10 Goals 2031"
+		readings = slices.DeleteFunc(readings, func(r dateReading) bool { return r.isGuess })
 	}
 	return readings
 }
@@ -170,9 +188,9 @@ func (c *ignoredColumn) mayHaveEnded(text string, readings []dateReading) bool {
 		return !prose.MatchString(text)
 	case startDate:
 		isPeriod := slices.ContainsFunc(readings, func(r dateReading) bool { return r.isSecond })
-		hasBegun := c.isRestriction && !c.isState && fromHeading.MatchString(text)
+		mayStillHold := c.isRestriction && !c.isState && slices.ContainsFunc(wordsOf(text), isNoPartOfDate)
 		before := text[:strings.IndexAny(text, "0123456789")]
-		return isPeriod || hasBegun || endHeading.MatchString(before) || restrictingHeading.MatchString(before)
+		return isPeriod || mayStillHold || endHeading.MatchString(before) || restrictingHeading.MatchString(before)
 	default:
 		return true
 	}

@@ -7,7 +7,9 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
+	"github.com/wick-cluster/wick/internal/known"
 	"github.com/wick-cluster/wick/internal/operate/catalog"
 )
 
@@ -163,4 +165,44 @@ func TestTheUsualColumnsOfAnExportAreOnlyIgnored(t *testing.T) {
 	for _, column := range columns {
 		assert.NoError(t, readColumn(column), column)
 	}
+}
+
+func TestARestrictionWithNoEndIsFound(t *testing.T) {
+	for _, column := range []string{
+		"embargo_until=9999-12-31", "blocked_until=9999-12-31", "holdback_end=9999-12-31", "unpublished_until=9999-12-31", "restriction_expires=9999-12-31",
+		"not available until=9999-12-31", "release_date=12/31/9999", "valid_from=31.12.9999", "Lizenzbeginn=31.12.9999", "x=9999-12-31",
+		"takedown=Worldwide", "geoblock=worldwide", "pulled=worldwide", "embargo=perpetual", "embargo_until=unlimited", "embargo_ends=never", "holdback_end=never",
+		"Available From (UTC)=never", "embargo=2001-03-01 until further notice", "embargo=2001-03-01 - TBA", "embargo=yes (2001-03-01)",
+		"inactive_since=2001-03-01", "made_private_at=2001-03-01", "invalid_from=2001-03-01", "last_online_date=2001-03-01", "dmca_date=2001-03-01",
+	} {
+		assert.ErrorContains(t, readColumn(column), "looks like a restriction", column)
+	}
+	for _, column := range []string{
+		"valid_to=9999-12-31", "not_after=9999-12-31", "deleted_at=9999-12-31", "unpublish_at=9999-12-31", "Lizenzende=31.12.9999", "expiry=perpetual", "takedown=never",
+		"embargo=Thu, 01 Mar 2001 20:00:00 GMT", "embargo=2001-03-01T20:00:00Z", "private_notes=shot 2001-03-01",
+	} {
+		assert.NoError(t, readColumn(column), column)
+	}
+}
+
+func TestNamesAndMeasuresAreNoDates(t *testing.T) {
+	for _, column := range []string{
+		"original_title=Top 10 Goals 2099", "original_title=10 Goals 2099", "series=Formula 1 Preview 2099", "slug=top-10-goals-2099", "uuid=3f2a1b4c-12-ab-2099",
+		"format=ProRes 10 bit 2048x1080", "video=24 fps, 2048x858", "max_width=1920", "max_runtime=5400", "final_size=1500000000", "Ano do filme=1999", "Data do upload=2001-03-01",
+	} {
+		assert.NoError(t, readColumn(column), column)
+	}
+	for _, heading := range []string{"max_date", "final_air_date", "Data final de publicação", "Publikacja do"} {
+		assert.ErrorContains(t, readColumn(heading+"=2001-03-01"), "looks like a restriction", heading)
+	}
+}
+
+func TestADateWithAnUnknownMonthIsFoundInProse(t *testing.T) {
+	err := readColumn("notes=Ei ennen 1. maaliskuuta 2099")
+	known.Bug(t, "An error is expected", func(t require.TestingT) { require.Error(t, err) })
+}
+
+func TestANameInTheFormOfADateRefusesNothing(t *testing.T) {
+	err := readColumn("sequel=12 Monkeys 2099")
+	known.Bug(t, "looks like a restriction", func(t require.TestingT) { require.NoError(t, err) })
 }

@@ -22,7 +22,7 @@ import (
 func (r *Import) KeepIDs(ctx context.Context) error {
 	var inUse map[media.TitleID]bool
 	restricted := map[string]media.TitleID{}
-	r.fresh, r.chosen = map[media.TitleID]bool{}, map[media.TitleID]string{}
+	r.fresh, r.chosen = map[media.TitleID]bool{}, map[media.TitleID]*catalog.Row{}
 	dropped := map[media.TitleID]bool{}
 	for i := range r.Rows {
 		row := &r.Rows[i]
@@ -34,7 +34,7 @@ func (r *Import) KeepIDs(ctx context.Context) error {
 		located.Source = location
 		namings := located.Namings()
 		if namings == nil {
-			r.chosen[row.ID] = location
+			r.chosen[row.ID] = &located
 			continue
 		}
 		row.Listed = media.IsListable(location)

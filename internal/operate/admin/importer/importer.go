@@ -119,7 +119,7 @@ type Import struct {
 	total        api.ImportResult
 	keys         Keys
 	fresh        map[media.TitleID]bool          // the listed ids that the cluster did not have when the import began
-	chosen       map[media.TitleID]string        // the location of each row whose id no listing made
+	chosen       map[media.TitleID]*catalog.Row  // each row whose id no listing made, with its source in full
 	forgotten    map[media.TitleID]media.TitleID // by a row's id, the deleted title whose file it may have
 	byID         map[media.TitleID]*catalog.Row  // see rowOf
 

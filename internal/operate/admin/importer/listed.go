@@ -54,7 +54,10 @@ func (r *Import) claimants(f *finding, state *ledger.TitleState) (all []owners.O
 			return !f.rollsBack && f.masterIsElsewhere() && o.Had(file.SameContent)
 		case wasItsOwn && len(o.Revisions) == 0: // or two deleted copies would each bar the other
 			return false
-		case r.chosen[o.ID] == f.location && !f.HasListedName(): // an operator wrote both rows, and means both titles
+		case r.chosen[o.ID] != nil && r.chosen[o.ID].Source == f.location && !f.HasListedName(): // an operator wrote both rows, and means both titles
+			if r.afterItsRow(o).Bars(file, title.Availability, time.Now()) {
+				return true
+			}
 		case f.isNew && !wasItsOwn: // copies that arrive together each get a title, whichever is read first
 			return !r.fresh[o.ID] || o.IsDown()
 		}
@@ -65,6 +68,16 @@ func (r *Import) claimants(f *finding, state *ledger.TitleState) (all []owners.O
 		all = append(all, owners.Owner{TitleFiles: ledger.TitleFiles{ID: id}})
 	}
 	return all, nil
+}
+
+// afterItsRow gives an owner the dates that its chosen row is about to set.
+func (r *Import) afterItsRow(o owners.Owner) owners.Owner {
+	if o.Live != nil {
+		edit := r.editOf(r.chosen[o.ID])
+		o.Live = new(*o.Live)
+		edit.Apply(o.Live)
+	}
+	return o
 }
 
 // masterIsElsewhere reports whether the row's title has another file for its master, at another place.

@@ -43,6 +43,12 @@ func (l *list) companion(e entry) companion {
 	return companion{source.FromMaster(l.master(), location) + "#" + part, content + "#" + part}
 }
 
+// part says which of its file's tracks it is.
+func (c companion) part() string {
+	_, part, _ := strings.Cut(c.content, "#")
+	return part
+}
+
 // audioPart names one of a file's audio tracks. Its number leaves out passed AC-3, which comes and goes with the options.
 func audioPart(r *recipe.Recipe, n int) string {
 	number := n

@@ -74,3 +74,19 @@ func TestAnAddedDubIsTimedAgainForAMasterWithAnotherLead(t *testing.T) {
 	require.NoError(t, err)
 	assert.Equal(t, retimed.Source.Recipe, plan.Files[0].Source.Recipe)
 }
+
+func TestAnImportedDubThatIsAddedFromItsNewPlaceKeepsItsLabelsAndRemovals(t *testing.T) {
+	for _, labels := range []revise.Labels{{Name: new("VF"), Default: new(true)}, {Name: new("VF"), Default: new(true), Language: new("fr-CA")}} {
+		plan := probe(t, "/film.mkv", "a", "720p", "stereo")
+		dub, err := plan.Attach(new(probe(t, "/film.flac", "b", "stereo", "5.1")))
+		require.NoError(t, err)
+		plan, _, err = revise.Set(after(t, nil, plan), dub[0], labels)
+		require.NoError(t, err)
+		plan, _, err = revise.Remove(after(t, nil, plan), dub[1])
+		require.NoError(t, err)
+		plan, _, err = revise.Add(after(t, nil, plan), new(probe(t, "/dubs/film.flac", "b", "stereo", "5.1")), revise.Labels{})
+		require.NoError(t, err)
+		require.Len(t, after(t, nil, plan).Plan.Listed, 3)
+		assert.Equal(t, []any{"VF", true, "/dubs/film.flac"}, []any{plan.Listed[2].Name, plan.Listed[2].Default, plan.Files[0].Source.Location})
+	}
+}

@@ -90,7 +90,7 @@ func Add(old *media.Title, probed *media.Plan, given Labels) (_ media.Plan, adde
 		for _, r := range added {
 			plan.Track(r).Default = false // a file's own word does not change what viewers get unasked
 		}
-		plan = supersede(&plan, imported, added)
+		plan, added = supersede(&plan, imported, added)
 	}
 
 	// A file may hold several mixes or languages, or forced cues beside the rest. The labels are for its first track.

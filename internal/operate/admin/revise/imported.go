@@ -1,7 +1,9 @@
 package revise
 
 import (
+	"path"
 	"slices"
+	"strings"
 
 	"github.com/wick-cluster/wick/internal/encode/recipe"
 	"github.com/wick-cluster/wick/internal/encode/source"
@@ -18,7 +20,9 @@ func (l *list) importedFrom(probed *media.Plan, given Labels) []entry {
 	at := slices.IndexFunc(l.tracks, func(e entry) bool { return given.fits(e) && l.importedAt(e) == probed.Source.Location })
 	if at < 0 {
 		at = slices.IndexFunc(l.tracks, func(e entry) bool {
-			return e.Language == language && l.importedAt(e) != "" && l.isMadeFrom(e, probed)
+			keepsName := given.Language == nil && path.Base(l.importedAt(e)) == path.Base(probed.Source.Location)
+			isMeant := keepsName || e.Language == language // the track may have been given another language than its file's
+			return isMeant && l.importedAt(e) != "" && l.isMadeFrom(e, probed)
 		})
 	}
 	if at < 0 {
@@ -56,15 +60,45 @@ func (l *list) isUpToDate(imported []entry, probed *media.Plan) bool {
 	return !slices.ContainsFunc(imported, func(e entry) bool { return l.importedAt(e) != probed.Source.Location || !l.isMadeFrom(e, probed) })
 }
 
-// supersede drops old tracks from a plan, and gives their labels to the new ones, if those are as many.
-func supersede(plan *media.Plan, old []entry, added []media.Rendition) media.Plan {
+// supersede removes an imported file's tracks from a plan, and gives their labels to the added ones. Of those, it
+// keeps and returns the ones that an operator had not removed from the old file.
+func supersede(plan *media.Plan, old []entry, added []media.Rendition) (media.Plan, []media.Rendition) {
 	l := listOfPlan(plan)
-	for i, e := range old {
-		if len(old) == len(added) {
-			labelsOf(e.Track).putOn(&l.tracks[l.find(added[i])].Track)
-		}
-		l.tracks = slices.DeleteFunc(l.tracks, func(listed entry) bool { return listed.Rendition == e.Rendition })
+	if len(old) == 0 {
+		return l.plan(), added
 	}
+	companionOf := func(r media.Rendition) companion { return l.companion(l.tracks[l.find(r)]) }
+	l.base.Unwanted = l.unwanted()
+	first := l.companion(old[0])
+	kept := slices.DeleteFunc(slices.Clone(added), func(r media.Rendition) bool {
+		inOldFile := strings.TrimSuffix(first.path, first.part()) + companionOf(r).part() + beforeContent
+		isListed := slices.ContainsFunc(old, func(e entry) bool { return l.companion(e).part() == companionOf(r).part() })
+		return !isListed && slices.ContainsFunc(l.base.Unwanted, func(item string) bool { return strings.HasPrefix(item, inOldFile) })
+	})
+	if len(kept) == 0 {
+		kept = added
+	}
+	for i, e := range old {
+		was, heir := l.companion(e), i
+		if len(old) != len(kept) {
+			heir = slices.IndexFunc(kept, func(r media.Rendition) bool {
+				return companionOf(r).content == was.content
+			})
+		}
+		if heir < 0 {
+			continue
+		}
+		labelsOf(e.Track).putOn(&l.tracks[l.find(kept[heir])].Track)
+		if companionOf(kept[heir]).path != was.path { // the heir's removal would not keep this file out
+			l.base.Unwanted = append(l.base.Unwanted, was.asUnwanted())
+		}
+	}
+	l.tracks = slices.DeleteFunc(l.tracks, func(listed entry) bool {
+		if slices.Contains(added, listed.Rendition) {
+			return !slices.Contains(kept, listed.Rendition)
+		}
+		return slices.ContainsFunc(old, func(e entry) bool { return e.Rendition == listed.Rendition })
+	})
 	l.replaceLostDefault(plan)
-	return l.plan()
+	return l.plan(), kept
 }
