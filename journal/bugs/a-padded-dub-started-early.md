@@ -6,3 +6,4 @@
 - **Fix:** An import notes where the master's sound begins and ends. A dub starts with the picture if its own sound then begins or ends with that, or ends with the film, and would not otherwise.
 - **Test:** `TestSilenceAtTheEndOfADubDoesNotMoveIt`.
 - **Cost:** It is still a guess. If neither end of the sound fits within 50 ms, the length decides.
+- **Mostly undone:** One end proved [too little to go by](a-dub-with-a-quiet-ending-started-late.md).

@@ -2,6 +2,7 @@ package pool_test
 
 import (
 	"bytes"
+	"fmt"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -165,4 +166,48 @@ func TestLanguagesWithOneNumberAreToldApartByTheirOtherWords(t *testing.T) {
 	t.Parallel()
 	plan := probe(t, newEncoder(t), titled(t, 2, "Translation 1 French|Translation 1 German|Translation 1 Polish"))
 	assert.Len(t, labels(plan, media.Audio), 3)
+}
+
+// numberedLanguages makes a master of mono streams, each titled "Language" and one of the counts. Each has a tone,
+// unless its kind is s, for silent. Kinds L and R are labelled as those sides.
+func numberedLanguages(t *testing.T, counts, kinds string) string {
+	path := filepath.Join(t.TempDir(), "a.mov")
+	inputs, options := []string{"-f", "lavfi", "-i", picture("96:54", "5", 22)}, strings.Fields("-c:v mpeg2video -map 0 -c:a pcm_s24le")
+	for n, kind := range kinds {
+		tone := n
+		if n >= 3 { // the fourth pitch is an LFE's
+			tone++
+		}
+		sound := chord(tone, 1, map[rune]string{'L': "FL", 'R': "FR", 'p': "FC", 's': "FC"}[kind])
+		if kind == 's' {
+			sound += ",volume=0"
+		}
+		inputs = append(inputs, "-f", "lavfi", "-i", sound)
+		options = append(options, "-map", fmt.Sprint(n+1), fmt.Sprint("-metadata:s:a:", n), "title=Language "+counts[n:n+1])
+	}
+	videotest.FFmpeg(t, slices.Concat(inputs, options, []string{path})...)
+	return path
+}
+
+func TestANumberCountsLanguagesUnlessItMayCountChannels(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct{ counts, kinds, want string }{
+		"six languages":           {"123456", "pppppp", "B...... .B..... ..B.... ....B.. .....B. ......B"},
+		"5.1 with only its front": {"123456", "pppsss", "LRB 012"},
+		"stereo and mono":         {"112", "LRp", "LR. ..B"},
+		"the same with letters":   {"AAB", "LRp", "LR. ..B"},
+		"three channels":          {"123", "LRp", "LRB"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			e := newEncoder(t)
+			assertTracks(t, e, probe(t, e, numberedLanguages(t, c.counts, c.kinds)), c.want)
+		})
+	}
+}
+
+func TestEightNumberedLanguagesThatMayHoldAMixNeedALayout(t *testing.T) {
+	t.Parallel()
+	_, _, err := newEncoder(t).ProbeWith(t.Context(), numberedLanguages(t, "12345678", "ppppsppp"), lowestRung)
+	assert.ErrorContains(t, err, `give them in the column "layout"`)
 }

@@ -49,6 +49,7 @@ func (s *stream) alike(first *stream) bool {
 // group gathers the streams that hold a piece of one mix each, as in a master. Any other is a whole mix.
 func group(streams []*stream, format string) (mixes []mix) {
 	labelByTitles(streams)
+	countLanguages(streams)
 	for earlier := 0; len(streams) > 0; {
 		plain := plainPieces(streams, format, earlier)
 		earlier += len(mix(streams[:plain]).contents())
@@ -180,7 +181,8 @@ func (s *stream) apartFrom(sides mix) bool {
 	}
 	name := mixName(s.title())
 	namesOtherMix := name != "" && name != mixName(sides[0].title())
-	return sides[0].titled || namesOtherMix
+	countsOtherLanguage := s.counted != "" && s.counted != sides[0].counted && sides.namesakes() == 2
+	return sides[0].titled || namesOtherMix || countsOtherLanguage
 }
 
 // distinctPieces counts the first streams whose labels all differ, if some are only pieces.
@@ -293,18 +295,38 @@ func namesChannel(word string) bool {
 // "Original Language 2" counts channels.
 var countedLanguage = regexp.MustCompile(`(?i)^(?:language|lang|interpreter|translation)[ ._-](?:([a-z])|(\d\d?))(?:$|[ _-])`)
 
-// languageCount gives that letter or number, if there is one. Any name's channels may be numbered, so a number
-// is passed over in streams that sound like one mix.
-func languageCount(title string, soundsLikeOneMix bool) string {
-	found := countedLanguage.FindStringSubmatch(strings.ToLower(title))
-	if found == nil {
-		return ""
+// countLanguages gives each stream that letter or number. But any name's channels may be numbered, so no number
+// counts in a file whose numbered channels may hold a surround mix.
+func countLanguages(streams []*stream) {
+	var numbered mix
+	for _, s := range streams {
+		found := countedLanguage.FindStringSubmatch(strings.ToLower(s.title()))
+		if found == nil {
+			continue
+		}
+		letter, number := found[1], found[2]
+		s.counted = letter + number
+		if number != "" && s.sideless() && !s.titled {
+			numbered = append(numbered, s)
+		}
 	}
-	letter, number := found[1], found[2]
-	if soundsLikeOneMix {
-		return letter
+	if numbered.mayHoldSurround() {
+		for _, s := range numbered {
+			s.counted = ""
+		}
 	}
-	return letter + number
+}
+
+// mayHoldSurround reports whether any six of these mono streams in a row have an LFE, or leave its place unused.
+func (m mix) mayHoldSurround() bool {
+	for ; len(m) >= surroundChannels; m = m[1:] {
+		six := m[:surroundChannels]
+		contents := six.contents()
+		if contents[bassPlace] == silent || slices.Contains(contents, bass) || six.sounds5point1(nil) {
+			return true
+		}
+	}
+	return false
 }
 
 // mixName gives a title's words, but for numbers and the names of channels.
@@ -316,12 +338,10 @@ func mixName(title string) string {
 
 // namesakes counts the first streams whose titles differ at most by numbers and the names of channels.
 func (m mix) namesakes() int {
-	six := m[:min(len(m), surroundChannels)]
-	is5point1 := len(six) == surroundChannels && len(six.contents()) == surroundChannels && six.sounds5point1(nil)
 	names := map[string]bool{}
 	for n, s := range m {
 		if s.title() != "" {
-			names[mixName(s.title())+languageCount(s.title(), is5point1)] = true
+			names[mixName(s.title())+s.counted] = true
 		}
 		if len(names) > 1 {
 			return n

@@ -35,6 +35,7 @@ type stream struct {
 	names         []string // of its channels
 	titled        bool     // its title gave that name
 	stated        bool     // the catalogue's layout did
+	counted       string   // the letter or number by which its title counts languages
 	twins         twins
 	sound         recipe.TimeRange // from its first audible sample to its last
 	contents      []content        // of each

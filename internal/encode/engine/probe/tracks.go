@@ -95,7 +95,10 @@ func planAudio(source demux.Source, addition *wire.Addition, plan *media.Plan, r
 	}
 	origin = firstPicture(scan, origin)
 	length := heard.End - origin
-	start, wanted := placeDub(addition.Film, length, since(origin, heard.Sound), scan.Video.Kind == libav.Video)
+	start, wanted, guess := placeDub(addition.Film, length, since(origin, heard.Sound), scan.Video.Kind == libav.Video)
+	if guess != "" {
+		notes = append(notes, fmt.Sprintf("Audio file %s %s", addition.File, guess))
+	}
 	r.Container, r.AudioTracks, r.Origin = scan.Container, audioTracks, origin-start+masterOf(addition.Film).Skipped
 
 	lengths := fmt.Sprintf("lasts %s, and the film %s", length.Round(100*time.Millisecond), wanted.Round(100*time.Millisecond))
