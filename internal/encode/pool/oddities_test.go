@@ -211,3 +211,13 @@ func TestEightNumberedLanguagesThatMayHoldAMixNeedALayout(t *testing.T) {
 	_, _, err := newEncoder(t).ProbeWith(t.Context(), numberedLanguages(t, "12345678", "ppppsppp"), lowestRung)
 	assert.ErrorContains(t, err, `give them in the column "layout"`)
 }
+
+func TestAMasterThatLacksAReferenceSoonAfterItsKeyframeIsNoRung(t *testing.T) {
+	t.Parallel()
+	sound := videotest.Make(t, "a.mp4", fixedGOPs+"-threads 1", "testsrc2=size=320x180:rate=24:duration=12")
+	data := slices.Clone(contents(t, sound))
+	data[positions(t, sound)[1]+6] ^= 0x20 // in the header of the second picture's slice
+	plan, notes := probePrepared(t, newEncoder(t), written(t, "a.mp4", data), recipe.Preparation{})
+	assert.Nil(t, plan.Track(media.RSource))
+	assert.Contains(t, notes, "it is damaged")
+}

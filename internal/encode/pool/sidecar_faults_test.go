@@ -134,3 +134,24 @@ func TestAFileHasNotChangedBecauseANewerRecipeFindsAnotherStartInIt(t *testing.T
 	title := movedTo(asRecipe(t, with(""), 7), location) // which passes over a tag that closes itself
 	assert.NoError(t, e.CheckSidecars(t.Context(), title, with("<SYNC Start=1000/><P>One")))
 }
+
+// checkAfterStating checks a title of recipe 6, whose forced file counted from zero and now states another start.
+func checkAfterStating(t *testing.T, start string) error {
+	e, folder := newEncoder(t), filmWith(t)
+	location := folder + "/Film.mp4"
+	with := func(start string) *media.Plan {
+		text := `<tt xmlns:ttp="p" ttp:timeBase="smpte" ttp:frameRate="25"><head><metadata><documentStartOfProgramme>` + start +
+			`</documentStartOfProgramme></metadata></head><body><p begin="00:00:01:00" end="00:00:02:00">Hi</p>` +
+			`<p begin="01:00:01:00" end="01:00:02:00">Bye</p></body></tt>`
+		require.NoError(t, os.WriteFile(folder+"/Film.en.forced.ttml", []byte(text), 0o600))
+		return probe(t, e, location)
+	}
+	title := movedTo(asRecipe(t, with("00:00:00:00"), 6), location)
+	return e.CheckSidecars(t.Context(), title, with(start))
+}
+
+func TestAStartThatAnOldTitlesForcedFileGainsIsNoticed(t *testing.T) {
+	t.Parallel()
+	assert.NoError(t, checkAfterStating(t, "00:00:00:00"))
+	assert.ErrorContains(t, checkAfterStating(t, "00:00:01:00"), "another start")
+}

@@ -132,3 +132,7 @@ func (s Sidecar) Pictures() bool {
 	extension := strings.ToLower(path.Ext(s.Name))
 	return extension == ".sup" || extension == ".idx"
 }
+
+// Opening is the time within which the subtitles of a film of this length begin. It ends before a timecode of one hour.
+// A start that an import guesses for a file never lies within it.
+func Opening(length time.Duration) time.Duration { return min(length, 58*time.Minute) }

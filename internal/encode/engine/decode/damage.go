@@ -20,6 +20,7 @@ type damageSigns struct {
 
 	raised  atomic.Bool
 	hurt    atomic.Bool // a message has told of damage
+	missed  atomic.Bool // a message has told of a missing reference, soon after the keyframe
 	broken  atomic.Bool // a picture that was kept has it
 	showing atomic.Bool // a picture has been kept
 	sent    atomic.Int64
@@ -33,7 +34,7 @@ type damageSigns struct {
 }
 
 func (d *damageSigns) clear() {
-	for _, flag := range []*atomic.Bool{&d.raised, &d.hurt, &d.broken, &d.showing} {
+	for _, flag := range []*atomic.Bool{&d.raised, &d.hurt, &d.missed, &d.broken, &d.showing} {
 		flag.Store(false)
 	}
 	d.sent.Store(0)
@@ -81,6 +82,7 @@ func (d *damageSigns) noteLog(line string, isError bool) {
 	case !d.wary, !isError, aboutSideData.MatchString(line):
 		return
 	case d.sent.Load() <= settlingPackets && missingReference.MatchString(line):
+		d.missed.Store(true)
 		return
 	}
 	d.hurt.Store(true)

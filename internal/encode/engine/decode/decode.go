@@ -149,7 +149,7 @@ func (r *Decoder) Broken() bool { return r.damageSigns.broken.Load() }
 
 // Complained reports whether libav has told of any error since the keyframe, even before the first picture. In a
 // stream that was entered at an IDR picture, the way in can't have caused one.
-func (r *Decoder) Complained() bool { return r.damageSigns.hurt.Load() }
+func (r *Decoder) Complained() bool { return r.damageSigns.hurt.Load() || r.damageSigns.missed.Load() }
 
 // Blank reports whether it has found zeros in place of pictures between two times.
 func (r *Decoder) Blank(from, to time.Duration) bool {

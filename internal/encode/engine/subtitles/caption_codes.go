@@ -16,8 +16,7 @@ import (
 // mode is the pair's command if that chooses pop-on, roll-up or paint-on captions, and otherwise 0.
 func (p pair) mode() byte {
 	c := p.command()
-	rolls := c >= rollUp2 && c <= rollUp4
-	if rolls || c == load || c == paint {
+	if rolls(c) || c == load || c == paint {
 		return c
 	}
 	return 0

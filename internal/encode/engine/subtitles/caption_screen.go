@@ -71,8 +71,9 @@ func (s *captionScreen) send(hi, lo byte) (event string, changed bool) {
 	case lo >= 0x20:
 		s.writeCoded(hi, lo)
 	}
-	// After a carriage return, the row that it rolls off can still be read until the next begins.
-	isDrawn := s.shown != before && p.command() != carriageReturn
+	// The row that a carriage return rolls off can still be read until the next begins, unless it was the last.
+	lingers := p.command() == carriageReturn && s.shown != memory{}
+	isDrawn := s.shown != before && !lingers
 	if isDrawn || p.command() == flip || p.command() == erase {
 		return s.shown.event(), true
 	}
@@ -98,6 +99,9 @@ func (s *captionScreen) beginPhrase(column int) {
 func (s *captionScreen) obey(p pair) {
 	switch p.command() {
 	case p.mode():
+		if rolls(p.mode()) && !rolls(s.mode) {
+			s.shown = memory{}
+		}
 		s.mode = p.mode()
 	case backspace:
 		if s.column > 0 {
@@ -119,10 +123,12 @@ func (s *captionScreen) obey(p pair) {
 	}
 }
 
+func rolls(mode byte) bool { return mode >= rollUp2 && mode <= rollUp4 }
+
 // roll moves the rows that end at the cursor's up by one, and drops all others.
 func (s *captionScreen) roll() {
 	kept := 1
-	if s.mode >= rollUp2 && s.mode <= rollUp4 {
+	if rolls(s.mode) {
 		kept += int(s.mode - rollUp2)
 	}
 	top := max(0, s.row-kept)
@@ -171,7 +177,7 @@ func (s *captionScreen) write(letter rune) {
 	}
 	row := s.cursorRow()
 	isStale := s.mode == load && !s.isLoaded[s.row]
-	replaces := s.mode != paint && s.column >= s.phrase.to && row[s.column].letter != 0
+	replaces := s.mode != paint && s.column >= s.phrase.to && row[s.column].letter > ' '
 	if isStale {
 		clear(row)
 	} else if replaces {

@@ -230,7 +230,21 @@ func (d *captions) cues(part string, _ bool, take func(found)) error {
 }
 
 func drawOnOwnScreen(pairs []pair, mode byte) ([]screen, error) {
-	return screensOf(pairs, mode, newCaptionScreen().send), nil
+	screens := screensOf(pairs, mode, newCaptionScreen().send)
+	// Painting adds to whatever shows, so a painted screen also needs the pairs that drew the one before it.
+	var before screen
+	for i := range screens {
+		s, isKept := &screens[i], before.Payload != ""
+		for _, p := range pairs[before.last : s.last+1] {
+			mode = cmp.Or(p.mode(), mode)
+			isKept = isKept && p.command() != erase
+		}
+		if isKept && mode == paint {
+			s.needs = max(min(s.needs, before.needs), s.last-mostPairs)
+		}
+		before = *s
+	}
+	return screens, nil
 }
 
 func drawWithFFmpeg(pairs []pair, mode byte) ([]screen, error) {

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/wick-cluster/wick/internal/encode/engine/cue"
+	"github.com/wick-cluster/wick/internal/encode/recipe"
 )
 
 // offsetOf finds the time in a file at which the title starts. That is the source's timecode, the file's own start of
@@ -45,7 +46,7 @@ func offsetOf(t cue.Track, film Film, forced bool) (offset time.Duration, note [
 		return t.Origin, []string{fmt.Sprintf("is taken to count from the start of the programme that it gives, at %s", t.Origin)}
 	}
 	// A film's only signs may well come after its first hour, so they can fit either way.
-	if others := film.othersOffset; forced && late && others >= opening(film) && shown(others) >= max(1, shown(0)) {
+	if others := film.othersOffset; forced && late && others >= recipe.Opening(film.Length) && shown(others) >= max(1, shown(0)) {
 		return others, []string{fmt.Sprintf("is taken to count from %s, as another file beside it does", others)}
 	}
 	if late {

@@ -228,7 +228,7 @@ func beside(s recipe.Sidecar, film Film, rule recipe.Cues) (candidates []candida
 			}
 		}
 		if c.cause == "" && !named.Forced && opensLate(t.Cues, film, offset) {
-			c.flaws = append(c.flaws, fmt.Sprintf("shows nothing in the first %s: its times must count from the title's start", opening(film).Round(time.Second)))
+			c.flaws = append(c.flaws, fmt.Sprintf("shows nothing in the first %s: its times must count from the title's start", recipe.Opening(film.Length).Round(time.Second)))
 		}
 		if named.Forced && slices.ContainsFunc(cues, func(c cue.Cue) bool { return c.Start >= film.Length }) {
 			c.flaws = append(c.flaws, "has cues after the film's end: its times must count from the title's start")
@@ -247,14 +247,11 @@ func beside(s recipe.Sidecar, film Film, rule recipe.Cues) (candidates []candida
 	return candidates
 }
 
-// opening is the time within which a film's subtitles begin. It ends before a timecode of one hour.
-func opening(film Film) time.Duration {
-	return min(film.Length, 58*time.Minute)
-}
-
 // opensLate reports whether no cue shows in a film's opening. One that is over at once is a file's own name.
 func opensLate(cues []cue.Cue, film Film, offset time.Duration) bool {
-	return !slices.ContainsFunc(cues, func(c cue.Cue) bool { return c.End > offset+time.Second/2 && c.Start < offset+opening(film) })
+	return !slices.ContainsFunc(cues, func(c cue.Cue) bool {
+		return c.End > offset+time.Second/2 && c.Start < offset+recipe.Opening(film.Length)
+	})
 }
 
 // crowded gives the flaw of cues that are more than a segment can hold, if they are.
