@@ -94,20 +94,19 @@ func (q *Queue) silentForAll(now time.Time, j *job) bool {
 	return !slices.ContainsFunc(q.workers, func(w *worker) bool { return j.fits(w, j.failedOn) })
 }
 
-// behindOthers reports whether a lease that does not rank as a start finds its worker's slots taken
-// by work that is due sooner.
+// behindOthers reports whether a lease finds its worker's slots taken by work that goes before it.
 func (l *lease) behindOthers() bool {
-	taken := 0
+	taken, tier := 0, min(l.job.want.tier(), media.Playback)
 	for _, other := range l.worker.leases {
 		if other == l || other.encoded {
 			continue
 		}
-		dueSooner := other.tier == media.Playback && !other.job.want.due.After(l.job.want.due)
-		if other.tier == media.Start || dueSooner {
+		dueSooner := other.tier == tier && !other.job.want.due.After(l.job.want.due)
+		if other.tier < tier || dueSooner {
 			taken += other.slots
 		}
 	}
-	return l.job.want.priority != media.Start && taken >= l.worker.report.Slots
+	return taken >= l.worker.report.Slots
 }
 
 // unreadableTitles lists those whose sources keep viewers waiting.

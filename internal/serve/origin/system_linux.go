@@ -26,15 +26,16 @@ func setOption(tcp *net.TCPConn, option, value int) {
 	}
 }
 
-// sinceLastData is the time since the kernel last got data on a connection, or 0 if it does not say.
+// sinceLastData is the least time since the kernel last got data on a connection, or 0 if it does not say.
 func sinceLastData(tcp *net.TCPConn) (ago time.Duration) {
+	const longestTick = 10 * time.Millisecond // the kernel counts in ticks, so it may say one too many
 	raw, err := tcp.SyscallConn()
 	if err != nil {
 		return 0
 	}
 	_ = raw.Control(func(fd uintptr) {
 		if info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
-			ago = time.Duration(info.Last_data_recv) * time.Millisecond
+			ago = max(0, time.Duration(info.Last_data_recv)*time.Millisecond-longestTick)
 		}
 	})
 	return ago
