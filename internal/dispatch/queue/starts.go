@@ -23,6 +23,8 @@ const (
 	// The allowance grows by the share of the slots that is not booked, within these bounds, up to allowedBurst of them all.
 	leastAllowed, mostAllowed = 0.05, 1.0 / 3
 	allowedBurst              = time.Second
+	// guessedSlots stands for those of a member that has not reported yet.
+	guessedSlots = 16
 	// A request that continues is due after slack, unless its viewer's buffer is known.
 	slack = 2 * time.Second
 	// briefAbsence is how long a silent node's slots still count against refusing a viewer.
@@ -186,11 +188,12 @@ func (q *Queue) spare() int {
 }
 
 // allowed is the whole allowance. A request is ranked only once, so this counts the slots that may be in service a
-// moment later: those of workers with a fault, and a guess for the members that a new coordinator has yet to hear.
+// moment later: those of workers with a fault, and a modest guess for a new coordinator's unheard voters.
 func (q *Queue) allowed(now time.Time) time.Duration {
 	slots := q.present
 	if now.Sub(q.born) < suspectAfter {
-		slots += max(0, len(q.hosts)-len(q.workers)) * max(media.MaxWidth, q.present/max(1, len(q.workers)))
+		unheard := max(0, len(q.hosts)/2+1-len(q.workers))
+		slots += min(unheard*guessedSlots, smallCluster)
 	}
 	return allowedBurst * time.Duration(slots)
 }
