@@ -120,10 +120,15 @@ func (r remote) request(ctx context.Context, offset, count int64, silence time.D
 		return piece{}, brief("%v", err)
 	}
 	defer reply.Body.Close()
-	if reply.StatusCode/100 == 2 {
-		noteReply(ctx, time.Since(sent))
+	var lag time.Duration // until the body's first byte, since headers may come with nothing behind them
+	flows := func() {
+		lag = cmp.Or(lag, time.Since(sent))
+		noteBytes(ctx, lag)
 	}
-	p, err := pieceIn(reply, watched{reply.Body, watchdog, silence}, offset, count)
+	p, err := pieceIn(reply, watched{reply.Body, watchdog, silence, flows}, offset, count)
+	if err == nil {
+		noteWholeReply(ctx)
+	}
 	p.page = err == nil && isPage(reply, p, offset)
 	return p, err
 }
@@ -202,11 +207,16 @@ type watched struct {
 	body     io.Reader
 	watchdog *time.Timer
 	silence  time.Duration
+	flows    func() // called whenever bytes have come
 }
 
 func (w watched) Read(p []byte) (int, error) {
 	w.watchdog.Reset(w.silence)
-	return w.body.Read(p)
+	n, err := w.body.Read(p)
+	if n > 0 {
+		w.flows()
+	}
+	return n, err
 }
 
 // sizeOf gives the whole file's size and the reply's, if that begins the range that was asked for.

@@ -98,3 +98,17 @@ func TestANoticeInPlaceOfASmallFileBreaksNoTitle(t *testing.T) {
 	_, err = readAll(open(t, newLibrary(t), record))
 	requireChanged(t, err)
 }
+
+func TestANoticeWithATimestampBreaksNoTitle(t *testing.T) {
+	t.Parallel()
+	server := newServer(t)
+	server.put([]byte("[Events]\nDialogue: 0,0:00:01.00,0:00:03.00,Default,,0,0,0,,Hello\n"))
+	record := examine(t, server.url)
+	server.put([]byte(`{"timestamp":"2027-01-09T16:13:54.123Z","message":"Down until 17:00:00.000"}`))
+	_, err := readAll(open(t, newLibrary(t), record))
+	requireMayPass(t, err)
+
+	server.put([]byte("[Events]\nDialogue: 0,0:00:01.00,0:00:03.00,Default,,0,0,0,,Goodbye\n"))
+	_, err = readAll(open(t, newLibrary(t), record))
+	requireChanged(t, err)
+}

@@ -22,8 +22,8 @@ func (l *Library) StoreOf(location string) string {
 // reach is whether a store on the network gives this node its files.
 type reach struct {
 	mu    sync.Mutex
-	asked time.Time     // when the first request since its last good reply was made, or zero
-	lag   time.Duration // how long that reply took to begin
+	asked time.Time     // since when it has owed bytes and sent none, or zero
+	lag   time.Duration // how long its last reply took to begin
 }
 
 func (l *Library) reachOf(k *knownSource) *reach {
@@ -43,12 +43,21 @@ func (r *reach) follow(ctx context.Context) context.Context {
 	return context.WithValue(ctx, reachKey{}, r)
 }
 
-// noteReply says that a store has begun to send a file, after some lag.
-func noteReply(ctx context.Context, lag time.Duration) {
+// noteBytes says that a store has sent more of a reply, which began after some lag.
+func noteBytes(ctx context.Context, lag time.Duration) {
 	if r, followed := ctx.Value(reachKey{}).(*reach); followed {
 		r.mu.Lock()
 		defer r.mu.Unlock()
-		r.asked, r.lag = time.Time{}, lag
+		r.asked, r.lag = time.Now(), lag
+	}
+}
+
+// noteWholeReply says that a store has sent all of a reply.
+func noteWholeReply(ctx context.Context) {
+	if r, followed := ctx.Value(reachKey{}).(*reach); followed {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		r.asked = time.Time{}
 	}
 }
 

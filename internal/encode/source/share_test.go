@@ -2,6 +2,7 @@ package source_test
 
 import (
 	"context"
+	"io"
 	"net"
 	"net/http"
 	"sync"
@@ -110,6 +111,38 @@ func TestAnOwnerThatCannotReachTheStoreHoldsNobodyUp(t *testing.T) {
 	s := open(t, libraries[0], record)
 	began := time.Now()
 	for _, offset := range []int64{0, 9 * mib, 5 * mib} { // as a decoder reads a file's head and tail, and then seeks
+		_, err := s.ReadAt(make([]byte, 1), offset)
+		require.NoError(t, err)
+	}
+	require.Less(t, time.Since(began), 3*time.Second)
+}
+
+// choked is a connection that falls silent after its first bytes.
+type choked struct {
+	net.Conn
+	left int
+}
+
+func (c *choked) Read(p []byte) (int, error) {
+	if c.left == 0 {
+		_, _ = io.Copy(io.Discard, c.Conn) // until it is closed
+		return 0, net.ErrClosed
+	}
+	n, err := c.Conn.Read(p[:min(len(p), c.left)])
+	c.left -= n
+	return n, err
+}
+
+func TestAnOwnerWhoseRepliesFromTheStoreStallHoldsNobodyUp(t *testing.T) {
+	record := examine(t, newServer(t).url)
+	libraries := sharing(t, peertest.New(t, 2), onlyOthersUp)
+	libraries[1].Transport().DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
+		conn, err := new(net.Dialer).DialContext(ctx, network, address)
+		return &choked{conn, 1000}, err
+	}
+	s := open(t, libraries[0], record)
+	began := time.Now()
+	for _, offset := range []int64{0, 9 * mib, 5 * mib} {
 		_, err := s.ReadAt(make([]byte, 1), offset)
 		require.NoError(t, err)
 	}

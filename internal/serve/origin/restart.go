@@ -19,6 +19,9 @@ const restartWithin = 15 * time.Second
 // refuseWarmAfter leaves a tenth of the promised second for the reply.
 const refuseWarmAfter = 900 * time.Millisecond
 
+// warmLeaseWithin leaves another tenth for the read.
+const warmLeaseWithin = 800 * time.Millisecond
+
 var errRestarting = newRefusal("catching_up", "this node has just restarted, and is catching up with the cluster", "1")
 
 // awaitFirstLease holds a request at a node that has just started, if it is not to wait as long as any other.
@@ -46,13 +49,16 @@ func (x *exchange) awaitFirstLease() error {
 // ledger as late as it can, since that is still being replayed.
 func (x *exchange) awaitLeaseForStart(file hls.File, inPlace bool) error {
 	x.countTimeInSocket()
-	err := x.cfg.AwaitReadLease(x.r.Context(), x.arrived.Add(refuseWarmAfter))
+	err := x.cfg.AwaitReadLease(x.r.Context(), x.arrived.Add(warmLeaseWithin))
 	if err == nil || !x.seemsWarm(file) {
 		x.heldByRestart = inPlace && time.Since(x.arrived) > slowStart
 		return nil
 	}
 	passesSoon := errors.Is(err, ErrCatchingUp) || errors.Is(err, ErrNoMajority)
-	if inPlace && passesSoon {
+	if !passesSoon {
+		return err
+	}
+	if inPlace || x.retriesByRedirect() {
 		x.file = file // for a redirect
 		return errRestarting
 	}
@@ -89,6 +95,7 @@ func (x *exchange) surelyStarts(file hls.File) bool {
 	if file.Kind == hls.Steering { // a player polls for it while it plays
 		return false
 	}
-	isOpening := file.Kind == hls.Segment && file.Key.Index == 0
-	return file.IsEntrance() || isOpening || readHint(x.r).DeclaresStart()
+	hint := readHint(x.r)
+	isOpening := file.Kind == hls.Segment && file.Key.Index == 0 && hint.Buffer == 0 // with a buffer, it changes rungs
+	return file.IsEntrance() || isOpening || hint.DeclaresStart()
 }

@@ -8,12 +8,19 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/wick-cluster/wick/internal/known"
 )
 
 func newRestartedWorld(t *testing.T, leaseAfter time.Duration) *world {
+	return newStartedWorld(t, time.Now(), leaseAfter)
+}
+
+// newStartedWorld is a node whose process has just begun. After a crash, inPlace is zero.
+func newStartedWorld(t *testing.T, inPlace time.Time, leaseAfter time.Duration) *world {
 	restarted := time.Now()
 	return newWorld(t, func(cfg *Config) {
-		cfg.Restarted = restarted
+		cfg.Restarted = inPlace
 		cfg.AwaitReadLease = func(_ context.Context, until time.Time) error {
 			time.Sleep(min(time.Until(until), leaseAfter-time.Since(restarted)))
 			if time.Since(restarted) < leaseAfter {
@@ -96,5 +103,43 @@ func TestAPollForSteeringIsNoStartAtARestartedNode(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		w := newRestartedWorld(t, 4*time.Second)
 		require.Equal(t, http.StatusOK, w.get("/titles/film/steering.json").Code)
+	})
+}
+
+func TestNoPlayerIsDroppedWhileANodeGetsItsLeaseAfterACrash(t *testing.T) {
+	for _, c := range []struct {
+		file, header, value string
+		status              int
+	}{
+		{"720p/0.m4s", "User-Agent", "Lavf/61", http.StatusTemporaryRedirect},
+		{"720p/0.m4s", "User-Agent", "Mozilla/5.0", http.StatusTemporaryRedirect},
+		{"720p/1.m4s?CMCD=su", "User-Agent", "Mozilla/5.0", http.StatusTemporaryRedirect},
+		{"720p/0.m4s", "CMCD-Request", "bl=3500", http.StatusOK},
+		{"720p/0.m4s", "User-Agent", "tv/1", http.StatusServiceUnavailable},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			w := newStartedWorld(t, time.Time{}, 1200*time.Millisecond)
+			w.save(segment(0), 1)
+			w.save(segment(1), 1)
+			require.Equal(t, c.status, w.get("/titles/film/"+c.file, c.header, c.value).Code, c)
+		})
+	}
+}
+
+func TestARefusalForWantOfAFirstLeaseHasAFifthOfItsTimeToSpare(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		began, w := time.Now(), newStartedWorld(t, time.Time{}, time.Hour)
+		w.save(segment(0), 1)
+		requireRefusal(t, http.StatusServiceUnavailable, w.get("/titles/film/720p/0.m4s"))
+		require.LessOrEqual(t, time.Since(began), promised[true]*4/5)
+	})
+}
+
+func TestAStartOfASegmentThatWasSavedWhileItsNodeWasDownIsAnsweredInASecond(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		began, w := time.Now(), newStartedWorld(t, time.Time{}, 2*time.Second)
+		time.AfterFunc(1900*time.Millisecond, func() { w.save(segment(0), 1) }) // as it catches up
+		w.get("/titles/film/720p/0.m4s")
+		known.Excess(t, time.Since(began), promised[true], promised[false])
 	})
 }
