@@ -127,6 +127,10 @@ func (q *Queue) place(now time.Time, j *job) (placed, room bool) {
 	if len(avoid) > 0 && !slices.ContainsFunc(q.workers, func(w *worker) bool { return j.fits(w, avoid) }) {
 		avoid = nil
 	}
+	return q.placeAvoiding(now, j, avoid)
+}
+
+func (q *Queue) placeAvoiding(now time.Time, j *job, avoid []*worker) (placed, room bool) {
 	list, room := q.shortlist(j, avoid, j.slight(), make([]*worker, 0, candidates))
 	best := q.emptiest(j, list)
 	if w := q.favourite(j); w != nil && j.fits(w, avoid) {

@@ -108,7 +108,7 @@ func (q *Queue) hedge(now time.Time, l *lease) {
 	if l.shared && j.helper != nil && !l.stuck.IsZero() {
 		q.release(j.helper) // its slots may be the only ones for a hedge
 	}
-	l.hedged = q.placeHedge(now, l)
+	l.hedged = q.hedgeOnAnotherHost(now, l) || q.placeHedge(now, l)
 	// Later starts take each slot as it comes free, so a stuck one can't wait for room. Gates run the earliest first.
 	if !l.hedged && !l.stuck.IsZero() && j.want.priority == media.Start {
 		list, _ := q.shortlist(j, j.failedOn, true, nil)
@@ -121,6 +121,29 @@ func (q *Queue) hedge(now time.Time, l *lease) {
 		q.hedges--
 		q.effects.Counts.Hedges++
 	}
+}
+
+// hedgeOnAnotherHost places the hedge of a member that waits for its source, since the nodes of a host share their routes.
+func (q *Queue) hedgeOnAnotherHost(now time.Time, l *lease) (placed bool) {
+	j, host := l.job, q.hosts[l.worker.id]
+	if l.waiting.IsZero() || host == "" {
+		return false
+	}
+	avoid := slices.Clone(j.failedOn)
+	for _, h := range q.holders {
+		if q.hosts[h.id] == host {
+			avoid = append(avoid, q.byID[h.id])
+		}
+	}
+	fits := func(h *holder) bool { return j.fits(q.byID[h.id], avoid) }
+	helpedElsewhere := l.shared && j.helper != nil && !j.helper.worker.guest() && !slices.Contains(avoid, j.helper.worker)
+	if helpedElsewhere && !slices.ContainsFunc(q.holders, fits) {
+		q.release(j.helper) // so that it may take the whole job
+	}
+	if slices.ContainsFunc(q.holders, fits) {
+		placed, _ = q.placeAvoiding(now, j, avoid)
+	}
+	return placed
 }
 
 // placeHedge finds a worker with room for a stalled lease's job. Members are few beside the guests, so a guest that has

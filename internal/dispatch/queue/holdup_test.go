@@ -6,8 +6,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/dispatch/queue"
 	"github.com/wick-cluster/wick/internal/dispatch/wire"
+	"github.com/wick-cluster/wick/internal/known"
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/media"
 )
@@ -227,4 +229,38 @@ func TestOneMemberThatWaitsForASourceHasNoStartRefused(t *testing.T) {
 		require.Empty(t, r.View(r.now).Unreadable)
 	}
 	require.Len(t, r.holders(k), 2)
+}
+
+func TestAJobThatWaitsForItsSourceIsTriedOnAnotherHost(t *testing.T) {
+	for sound := member.ID(1); sound <= 4; sound++ {
+		r, k := newRig(t, 4, 8), key("film", 5)
+		members := []member.Member{{ID: sound, Host: "sound"}}
+		for id := member.ID(1); id <= 4; id++ {
+			if id != sound {
+				members = append(members, member.Member{ID: id, Host: "cut off"})
+				r.cutOff.Add(id)
+			}
+		}
+		r.SetMembers(members)
+		r.ask(1, need(k))
+		r.restate(need(k), 1500*time.Millisecond)
+		require.Contains(t, r.holders(k), sound)
+		r.restate(need(k), 3*time.Second)
+		require.Empty(t, r.View(r.now).Unreadable)
+	}
+}
+
+func TestTwoHostsWithoutTheStoreShutNoTitleThatAThirdCanRead(t *testing.T) {
+	r, k := newRig(t, 3, 8), key("film", 5)
+	r.SetMembers([]member.Member{{ID: 1, Host: "a"}, {ID: 2, Host: "b"}, {ID: 3, Host: "c"}})
+	r.stalled = k.Title
+	r.ask(1, need(k))
+	r.restate(need(k), 1500*time.Millisecond)
+	require.Len(t, r.holders(k), 2)
+	for _, id := range r.holders(k) {
+		r.cutOff.Add(id)
+	}
+	r.stalled = ""
+	r.restate(need(k), 3*time.Second)
+	known.Bug(t, "Should be empty", func(t require.TestingT) { require.Empty(t, r.View(r.now).Unreadable) })
 }
