@@ -1474,6 +1474,7 @@ components:
         listed: {type: array, items: {$ref: '#/components/schemas/Member'}, description: In its cluster file.}
         removed: {type: array, items: {type: string}, description: As its ledger knows.}
         revoked: {type: array, items: {type: string}, description: As its ledger or its disk knows.}
+        joins: {type: object, additionalProperties: {type: string}, description: 'Names the machine that it means by an id, since a recovery can give an id out again.'}
         parent: {type: string, description: Its history shares the entries of `parent` through `fork`.}
         fork: {type: integer, format: int64}
         listening: {type: boolean, description: 'Says that the node has just started, and may yet hear of more members.'}

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"encoding/json"
 	"fmt"
 	"net/http"
@@ -12,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
+	"github.com/wick-cluster/wick/internal/known"
 	"github.com/wick-cluster/wick/internal/operate/api"
 )
 
@@ -54,4 +56,26 @@ func TestRestartPassesOverNoNodeThatOnlySeemedDown(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, []int64{1, 1, 1, 0}, []int64{restarts[0].Load(), restarts[1].Load(), restarts[2].Load(), restarts[3].Load()})
 	require.Contains(t, out, "n4 does not answer, and was not restarted.")
+}
+
+func TestANodeWhoseDiskWasFullAlreadyCountsAsRestarted(t *testing.T) {
+	var restarts atomic.Int64
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		var reply any = api.Process{Ready: true, Started: time.Unix(restarts.Load(), 0)}
+		switch r.URL.Path {
+		case "/api/v1/cluster":
+			full := api.Node{Member: api.Member{ID: "n1"}}
+			full.Up, full.Fault = true, "disk full"
+			reply = api.Cluster{Nodes: []api.Node{full}, Version: int(member.Newest)}
+		case "/api/v1/node/restart":
+			restarts.Add(1)
+		}
+		_ = json.NewEncoder(w).Encode(reply)
+	}))
+	defer server.Close()
+
+	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	_, err := restartNode(ctx, api.New(server.URL, ""), "n1")
+	known.Bug(t, "takes no work|deadline exceeded", func(t require.TestingT) { require.NoError(t, err) })
 }

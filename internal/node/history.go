@@ -2,10 +2,13 @@ package node
 
 import (
 	"errors"
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/cluster/raft"
+	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/operate/admin/roster"
 	"github.com/wick-cluster/wick/internal/operate/api"
 	"github.com/wick-cluster/wick/internal/operate/clusterfile"
@@ -48,8 +51,13 @@ func (n *node) remains() api.Remains {
 		Recovering:     n.recovering(),
 		Led:            leader != member.None,
 		Revoked:        n.decisions.Revoked(),
+		Joins:          ledger.Joins{},
 		New:            n.isNew(),
 	}
+	onDisk, inLedger := n.decisions.Joins(), n.ledger.Joins()
+	maps.Copy(remains.Joins, onDisk)
+	maps.Copy(remains.Joins, inLedger)
+	remains.Revoked = slices.DeleteFunc(remains.Revoked, func(id string) bool { return onDisk.Differ(inLedger, id) })
 	for _, id := range roster.Removed(n.ledger) {
 		remains.Removed = append(remains.Removed, id.String())
 	}

@@ -125,6 +125,7 @@ func (h *backupHandler) mergeBackup(ctx context.Context, b *backup.Backup) (_ ap
 		}
 	}
 	source := merging{Source: restore.Source, unrecorded: restore.Trusted && restore.Unstamped, stale: true, joins: b.Joins()}
+	source.reopened = ledger.LastReopened(b.Setting)
 	source.beforeRecovery = b.AwaitsRestore(h.Consensus.History())
 	if err := h.merger.merge(ctx, source, plan, result); err != nil {
 		return *result, err
@@ -153,7 +154,7 @@ func (h *backupHandler) mergeBackup(ctx context.Context, b *backup.Backup) (_ ap
 	if restore.Trusted { // or a viewer could have an evicted segment saved anew, before it has its record back
 		addEvicted()
 	}
-	if err := h.set(ctx, ledger.Reopen(h.Consensus.History()), ledger.Switch(ledger.Restoring, false)); err != nil {
+	if err := h.set(ctx, append(h.reopening(h.Consensus.History()), ledger.Switch(ledger.Restoring, false))...); err != nil {
 		return *result, err
 	}
 	if !restore.Trusted { // copying another cluster's objects takes long, and must not hold up eviction

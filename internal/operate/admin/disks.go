@@ -92,8 +92,17 @@ func (m *merger) mergeDisk(ctx context.Context, file *decisions.File) error {
 			if err := m.addSuccessions(ctx, parseSuccessions(file.Successions())); err != nil {
 				return err
 			}
+			if file == m.Decisions && !source.Foreign {
+				if err := m.recallOwnJoin(ctx); err != nil {
+					return err
+				}
+			}
 			before := file.Precedes(m.Consensus.History())
-			return m.mergeFile(ctx, merging{Source: source, unrecorded: old, beforeRecovery: before, stale: before && !source.Awaited, joins: file.Joins()})
+			incoming := merging{Source: source, unrecorded: old, beforeRecovery: before, stale: before && !source.Awaited, joins: file.Joins()}
+			if leases := file.Leases(); leases != nil {
+				incoming.reopened = leases.Reopened
+			}
+			return m.mergeFile(ctx, incoming)
 		})
 		if errors.Is(err, errLookAgain) {
 			continue
@@ -103,6 +112,16 @@ func (m *merger) mergeDisk(ctx context.Context, file *decisions.File) error {
 		}
 		return err
 	}
+}
+
+// recallOwnJoin tells a ledger that has lost this node's join which machine has the id. Another node's disk
+// can't say that, since it may remember an earlier machine.
+func (m *merger) recallOwnJoin(ctx context.Context) error {
+	name := m.Decisions.Joins()[m.Self.String()]
+	return m.note(ctx, func() (ledger.Command, bool) {
+		isLost := name != "" && m.Ledger.Joins()[m.Self.String()] == ""
+		return ledger.Command{Settings: []ledger.Setting{ledger.RecallJoin(m.Self, name)}}, isLost
+	})
 }
 
 func (m *merger) mergeFile(ctx context.Context, file merging) error {

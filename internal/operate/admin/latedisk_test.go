@@ -5,8 +5,10 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
+	"github.com/wick-cluster/wick/internal/known"
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/operate/admin/roster"
 	"github.com/wick-cluster/wick/internal/operate/api"
@@ -55,4 +57,81 @@ func TestARemovalHitsNoLaterMemberThatWasGivenTheSameID(t *testing.T) {
 		keep(lost)(next)
 		assert.Equal(t, []member.ID{2}, roster.Revoked(next.leader))
 	})
+}
+
+// recoversAt is the cluster after a recovery from the first entries of its log, with no backup.
+func (f *follower) recoversAt(t *testing.T, fork member.LogIndex) *follower {
+	return f.successor(t, fork).reopens(t, fork)
+}
+
+func (f *follower) reopens(t *testing.T, fork member.LogIndex) *follower {
+	f.change(func() { f.history = member.NewHistory(true).GivingUpNodes() })
+	f.handler.Remains = func() api.Remains { return api.Remains{Fork: uint64(fork)} }
+	for _, s := range f.handler.merger.reopening(f.History()) {
+		f.sets(t, s.Name, string(s.Value))
+	}
+	return f
+}
+
+func TestATokenThatWasMadeBetweenTwoRecoveriesOutlastsWhatTheFirstGaveUp(t *testing.T) {
+	withEachSource(t, func(t *testing.T, keep func(*follower) func(*follower)) {
+		lost := newFollower(t)
+		lost.tokens(t, http.MethodPost, "revoked")
+		fork := lost.leader.Applied()
+		lost.tokens(t, http.MethodPost, "cms")
+		lost.tokens(t, http.MethodDelete, "revoked")
+
+		next := lost.recoversAt(t, fork)
+		next.tokens(t, http.MethodPost, "cms")
+		next.reopens(t, next.leader.Applied())
+		keep(lost)(next)
+		assert.True(t, next.hasToken("cms"))
+		assert.False(t, next.hasToken("revoked"))
+	})
+}
+
+func TestATokenThatOnlyDisksKeptOutlastsWhatAnEarlierRecoveryGaveUp(t *testing.T) {
+	lost := newFollower(t)
+	lost.tokens(t, http.MethodPost, "cms")
+	second := lost.recoversAt(t, 1)
+	second.tokens(t, http.MethodPost, "cms")
+	third := second.successor(t, 1)
+	third.returnsWith(t, second.takeNote(t))
+	require.True(t, third.reopens(t, 1).hasToken("cms"))
+
+	third.returnsWith(t, lost.takeNote(t))
+	known.Bug(t, "Should be true", func(t require.TestingT) { require.True(t, third.hasToken("cms")) })
+}
+
+// outlastsRemoval has a member join, and lose every ledger. It reports whether the member then outlasts a removal
+// under its id, which is its own or an earlier machine's. Only the follower's disk is merged in between.
+func outlastsRemoval(t *testing.T, idOf func(*follower) member.ID, own bool) bool {
+	givenUp := newFollower(t)
+	id := idOf(givenUp)
+	join := ledger.Join(id)
+	givenUp.sets(t, join.Name, string(join.Value))
+	givenUp.sets(t, ledger.Revoke(id).Name, string(ledger.Revoke(id).Value))
+	if !own {
+		join = ledger.Join(id)
+	}
+	second := givenUp.successor(t, 1)
+	second.sets(t, join.Name, string(join.Value))
+	second.tokens(t, http.MethodPost, "cms")
+
+	third := second.successor(t, 1)
+	third.handler.Roster = removals{ids: make(chan member.ID, 2)}
+	third.returnsWith(t, second.takeNote(t))
+	third.returnsWith(t, givenUp.takeNote(t))
+	return len(roster.Revoked(third.leader)) == 0
+}
+
+func TestAMembersOwnDiskSaysWhichMachineHasItsID(t *testing.T) {
+	self := func(f *follower) member.ID { return f.handler.Self }
+	assert.True(t, outlastsRemoval(t, self, false))
+	assert.False(t, outlastsRemoval(t, self, true))
+}
+
+func TestAMemberThatIsDownSinceEveryLedgerWasLostOutlastsAnEarlierMachinesRemoval(t *testing.T) {
+	stays := outlastsRemoval(t, func(*follower) member.ID { return 3 }, false)
+	known.Bug(t, "Should be true", func(t require.TestingT) { require.True(t, stays) })
 }

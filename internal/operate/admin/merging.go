@@ -28,6 +28,8 @@ type merging struct {
 	stale bool
 	// beforeRecovery says that the source is from before the cluster's last recovery.
 	beforeRecovery bool
+	// reopened is the last recovery that the source has been through, or zero.
+	reopened member.History
 	// joins are those that the source has seen.
 	joins ledger.Joins
 }
@@ -99,23 +101,22 @@ func (m *merger) mergeCredentials(cmd *ledger.Command, source merging, order *me
 
 // spareLaterMembers drops the revocations of other machines, whose ids the cluster has given out again.
 func (m *merger) spareLaterMembers(incoming merge.Credentials, seen ledger.Joins) {
-	joins := m.Ledger.Joins()
 	for _, node := range m.Consensus.Members() {
 		id, name := node.ID.String(), ledger.Revoke(node.ID).Name
-		if incoming[name] != nil && joins[id] != "" && seen[id] != joins[id] {
+		if incoming[name] != nil && m.Ledger.JoinedUnseen(node.ID, seen) {
 			delete(incoming, name)
 			m.Log.Warn(`a lost ledger had removed another machine with this id, whose file works until "wick secret rotate"`, "member", id)
 		}
 	}
 }
 
-// withoutRemadeTokens leaves out what a source says of the names that have been given a token since the recovery.
-// It never saw that token, so it can't have meant to revoke it.
+// withoutRemadeTokens leaves out what a source says of the names that have been given a token since a recovery
+// left it behind. It never saw that token, so it can't have meant to revoke it.
 func (m *merger) withoutRemadeTokens(source merging, own merge.Credentials, order *merge.Order) merge.Credentials {
 	if !source.beforeRecovery || m.Remains == nil {
 		return source.Credentials
 	}
-	kept, seen, fork := maps.Clone(source.Credentials), order.Past(source.Heads...), member.LogIndex(m.Remains().Fork)
+	kept, seen, fork := maps.Clone(source.Credentials), order.Past(source.Heads...), m.forkAfter(source.reopened)
 	for name, value := range own {
 		_, _, isNamed := parseNamedSetting(name)
 		if !isNamed || len(value) != 1 || value.Has("") {

@@ -2,6 +2,7 @@ package admin
 
 import (
 	"context"
+	"encoding/json"
 	"net/http"
 	"slices"
 
@@ -83,7 +84,31 @@ func (h *recoveryHandler) reopen(r *http.Request) (result api.ReopenResult, _ er
 		h.Log.Error("some evicted segments may lack their records: to search again, make a backup and restore it", "error", err)
 	}
 	h.Log.Warn("the operator has no backup, so the cluster serves what its ledger allows")
-	return result, h.set(ctx, ledger.Reopen(history))
+	return result, h.set(ctx, h.reopening(history)...)
+}
+
+// forkPrefix, with the history that a log had last reopened, names the index at which its next recovery ended.
+const forkPrefix = "fork-after/"
+
+// reopening gives the settings that end a recovery.
+func (d *decider) reopening(history member.History) []ledger.Setting {
+	settings := []ledger.Setting{ledger.Reopen(history)}
+	if d.Ledger.AwaitsRestore(history) {
+		last := ledger.LastReopened(d.Ledger.Setting)
+		settings = append(settings, jsonSetting(forkPrefix+last.String(), d.Ledger.Applied()))
+	}
+	return settings
+}
+
+// forkAfter gives an index by which the recovery after a given one had begun, or else the last recovery.
+func (d *decider) forkAfter(reopened member.History) member.LogIndex {
+	var ended uint64
+	fork := d.Remains().Fork
+	value, _ := d.Ledger.Setting(forkPrefix + reopened.String())
+	if json.Unmarshal(value, &ended) == nil {
+		fork = min(fork, ended)
+	}
+	return member.LogIndex(fork)
 }
 
 // revokeOthers ends the certificates of the nodes that a founding or a recovery has left out. No surviving

@@ -222,6 +222,8 @@ type Remains struct {
 	Listed         []Member `json:"listed,omitempty"`  // in its cluster file
 	Removed        []string `json:"removed,omitempty"` // as its ledger knows
 	Revoked        []string `json:"revoked,omitempty"` // as its ledger or its disk knows
+	// Joins names the machine that it means by an id, since a recovery can give an id out again.
+	Joins map[string]string `json:"joins,omitempty"`
 	// Its history shares the entries of Parent through Fork.
 	Parent string `json:"parent,omitempty"`
 	Fork   uint64 `json:"fork,omitempty"`

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
+	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/operate/api"
 	"github.com/wick-cluster/wick/internal/operate/clusterfile"
 	"github.com/wick-cluster/wick/internal/sleep"
@@ -91,7 +92,6 @@ func ask(ctx context.Context, file *clusterfile.File, m api.Member) *Node {
 func take(listed []api.Member, choice Choice, ask func(api.Member) *Node) (*Survey, error) {
 	heard := askAll(listed, choice.Without, ask)
 	s := &Survey{named: len(choice.Members) > 0}
-	var revoked []string
 	for _, n := range heard {
 		if !slices.Contains(choice.Without, n.ID) {
 			s.Nodes = append(s.Nodes, n)
@@ -99,15 +99,11 @@ func take(listed []api.Member, choice Choice, ask func(api.Member) *Node) (*Surv
 		if compareIDs(n.ID, s.Newest.ID) > 0 {
 			s.Newest = n.Member
 		}
-		revoked = append(revoked, n.Remains.Revoked...)
 	}
 	slices.SortFunc(s.Nodes, func(a, b *Node) int { return compareIDs(a.ID, b.ID) })
 
 	best := furthest(s.Nodes).Remains
-	wasRemoved := func(id string) bool {
-		hasLeft := slices.Contains(best.Removed, id) && !slices.Contains(IDs(best.Members), id)
-		return hasLeft || slices.Contains(revoked, id)
-	}
+	wasRemoved := func(id string) bool { return isRemoved(id, best, heard) }
 	s.Nodes = slices.DeleteFunc(s.Nodes, func(n *Node) bool { return wasRemoved(n.ID) && !isReady(n) })
 
 	ids := slices.Clone(choice.Members)
@@ -132,6 +128,21 @@ func take(listed []api.Member, choice Choice, ask func(api.Member) *Node) (*Surv
 	}
 	slices.SortFunc(s.GivenUp, compareIDs)
 	return s, nil
+}
+
+// isRemoved reports whether the machine that now has an id was removed. The removal of an earlier one does not count.
+func isRemoved(id string, best api.Remains, heard map[string]*Node) bool {
+	present := ledger.Joins(best.Joins)
+	if n := heard[id]; n != nil && n.Remains.Joins[id] != "" {
+		present = n.Remains.Joins
+	}
+	for _, n := range heard {
+		if slices.Contains(n.Remains.Revoked, id) && !present.Differ(n.Remains.Joins, id) {
+			return true
+		}
+	}
+	hasLeft := slices.Contains(best.Removed, id) && !slices.Contains(IDs(best.Members), id)
+	return hasLeft && !present.Differ(best.Joins, id)
 }
 
 // askAll asks the listed nodes, then those that their answers name, and so on. If lists give one

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wick-cluster/wick/internal/known"
 	"github.com/wick-cluster/wick/internal/operate/api"
 )
 
@@ -173,4 +174,30 @@ func TestOnlyNewNodesAreFounded(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) { c.check(t, (*Survey).Founder) })
 	}
+}
+
+func TestTheRemovalOfAnEarlierMachineHidesNoLedger(t *testing.T) {
+	const four = "n1 n2 n3 n4"
+	for _, index := range []uint64{20, 90} { // the given-up log is the shorter, or the longer
+		nodes := allEmpty("n1 n2", four)
+		nodes["n3"] = with(removing(kept(index, 9, first), "n4"), func(r *api.Remains) {
+			r.Revoked, r.Joins = []string{"n4"}, map[string]string{"n4": "earlier"}
+		})
+		nodes["n4"] = with(kept(30, 5, four), func(r *api.Remains) { r.History, r.Joins = "b", map[string]string{"n4": "later"} })
+		scene{file: four, nodes: nodes, refusal: "have different histories"}.check(t, (*Survey).Best)
+		scene{file: four, nodes: nodes, without: "n3", members: four, chosen: "n4"}.check(t, (*Survey).Best)
+
+		nodes["n4"].Joins["n4"] = "earlier"
+		scene{file: four, nodes: nodes, members: first, chosen: "n3"}.check(t, (*Survey).Best)
+	}
+}
+
+func TestTheRemovalOfAMachineWhoseJoinHasNoNameHidesNoLedger(t *testing.T) {
+	const four = "n1 n2 n3 n4"
+	nodes := allEmpty("n1 n2", four)
+	nodes["n3"] = with(kept(20, 9, first), func(r *api.Remains) { r.Revoked = []string{"n4"} })
+	nodes["n4"] = with(kept(30, 5, four), func(r *api.Remains) { r.History, r.Joins = "b", map[string]string{"n4": "later"} })
+	s, err := take(list(four), Choice{}, func(m api.Member) *Node { return &Node{Member: m, Remains: nodes[m.ID]} })
+	require.NoError(t, err)
+	known.Bug(t, "does not contain", func(t require.TestingT) { require.Contains(t, IDs(s.Members), "n4") })
 }

@@ -2,10 +2,12 @@ package repair_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/wick-cluster/wick/internal/bucket/buckettest"
+	"github.com/wick-cluster/wick/internal/known"
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/media"
 	"github.com/wick-cluster/wick/internal/storage/copies/copiestest"
@@ -13,6 +15,12 @@ import (
 
 // loseTitle leaves the title's segments to the archive, and to a ledger that has only its folders.
 func (c archived) loseTitle() {
+	c.stopAndLoseTitle()
+	c.startAll()
+	require.Eventually(c.t, func() bool { return c.awaitsTitles() && c.Node(3).Archive.Writable() }, patience, poll)
+}
+
+func (c archived) stopAndLoseTitle() {
 	c.evictAll()
 	var folders ledger.Command
 	for _, a := range c.Ledger.Archives() {
@@ -23,8 +31,6 @@ func (c archived) loseTitle() {
 	}
 	c.LoseLedger()
 	c.Apply(folders)
-	c.startAll()
-	require.Eventually(c.t, func() bool { return c.awaitsTitles() && c.Node(3).Archive.Writable() }, patience, poll)
 }
 
 func (c archived) awaitsTitles() bool {
@@ -59,4 +65,16 @@ func TestASaveFindsAnEvictedSegmentBeforeTheSearchDoes(t *testing.T) {
 		return saved
 	}, patience, poll)
 	require.Equal(t, first.Digest, c.Record(first).Digest)
+}
+
+func TestATitleThatIsImportedBeforeTheKeepersFirstListingGetsItsEvictedSegmentsBack(t *testing.T) {
+	t.Parallel()
+	c := newArchived(t, buckettest.Start(t))
+	c.stopAndLoseTitle()
+	c.Import(copiestest.Length)
+	c.startAll()
+	require.Eventually(t, c.Node(3).Archive.Writable, patience, poll)
+	known.Bug(t, "never satisfied", func(t require.TestingT) {
+		require.Eventually(t, func() bool { return c.Ledger.Records() > 0 }, 3*time.Second, poll)
+	})
 }
