@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wick-cluster/wick/internal/encode/engine/cue"
+	"github.com/wick-cluster/wick/internal/known"
 )
 
 // sccCodes has the names that sccLine knows. The last three move to a column of the lowest row.
@@ -101,4 +102,31 @@ func TestACaptionIsTheSameInEachSegmentUntilItLeavesTheScreen(t *testing.T) {
 		l.send(0, 150, rollUp, newRow, bottom)
 		check(t, l, during(8, 152, "Hi"))
 	})
+}
+
+func TestARowThatAFlipBringsBackIsInEachSegment(t *testing.T) {
+	t.Parallel()
+	const load, flip, above, bottom = "\x14\x20", "\x14\x2f", "\x14\x40", "\x14\x60"
+	e, l := newEncoder(t), line21{}
+	l.send(0, 2, load, above, "One", flip)
+	l.send(0, 75, load, bottom, "Two", flip)
+	l.send(0, 175, load, bottom, "Three", flip)
+	last := cues(t, e, probe(t, e, muxed(t, "a.mp4", h264+"-g 12", l.captioned(t, 500))), 0)[4]
+	assert.Contains(t, last, "Three")
+	known.Bug(t, "does not contain", func(t require.TestingT) { assert.Contains(t, last, "One\nThree") })
+}
+
+func TestACaptionSurvivesACorrectionOrAMove(t *testing.T) {
+	t.Parallel()
+	e := newEncoder(t)
+	film := probe(t, e, beside(t, nil))
+	for sent, want := range map[string]string{
+		"load at0 The_cat_sat at4 r flip":      "The rat sat",
+		"roll return at0 One return above Two": "One\nTwo",
+	} {
+		plan, _, err := e.ProbeTracks(t.Context(), film, written(t, "a.scc", []byte(sccHeader+"00:00:01;00"+sccLine(sent))))
+		require.NoError(t, err, sent)
+		shown := cues(t, e, &plan, 0)[1]
+		known.Bug(t, "does not contain", func(t require.TestingT) { assert.Contains(t, shown, want, sent) })
+	}
 }

@@ -20,6 +20,7 @@ import (
 	"github.com/wick-cluster/wick/internal/encode/recipe"
 	"github.com/wick-cluster/wick/internal/encode/source"
 	"github.com/wick-cluster/wick/internal/encode/videotest"
+	"github.com/wick-cluster/wick/internal/known"
 	"github.com/wick-cluster/wick/internal/media"
 )
 
@@ -154,4 +155,10 @@ func TestAStartThatAnOldTitlesForcedFileGainsIsNoticed(t *testing.T) {
 	t.Parallel()
 	assert.NoError(t, checkAfterStating(t, "00:00:00:00"))
 	assert.ErrorContains(t, checkAfterStating(t, "00:00:01:00"), "another start")
+}
+
+func TestAStartOfAnHourThatAnOldTitlesForcedFileGainsIsNoticed(t *testing.T) {
+	t.Parallel()
+	err := checkAfterStating(t, "01:00:00:00")
+	known.Bug(t, "An error is expected", func(t require.TestingT) { assert.Error(t, err) })
 }
