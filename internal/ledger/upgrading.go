@@ -72,7 +72,7 @@ func (l *Ledger) Encode(c Command) ([]byte, error) {
 func (c Command) Needs() member.Version {
 	version := member.Version5
 	if len(c.Titles) > 0 { // they may have this program's recipe
-		version = member.Version8
+		version = member.Version9
 	}
 	if c.Requires != 0 || len(c.IfFewer) > 0 || c.Growth != nil {
 		version = max(version, member.Version7)

@@ -119,7 +119,7 @@ func TestUnderVersion5OnlyNewTitlesWaitForTheUpgrade(t *testing.T) {
 	newTitle := Command{Titles: []media.Title{title("new", time.Minute, 1)}}
 	_, err := f.Encode(newTitle)
 	require.ErrorIs(t, err, ErrUpgrading)
-	require.Equal(t, member.Version8, Command{Then: []Command{newTitle}}.Needs())
+	require.Equal(t, member.Version9, Command{Then: []Command{newTitle}}.Needs())
 
 	for node := member.ID(1); node <= 3; node++ {
 		require.False(t, f.MayRaise(1, threeMembers))

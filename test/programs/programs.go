@@ -20,7 +20,7 @@ const FolderVariable = "RIG_PROGRAMS"
 const NoDebugInfo = "-ldflags=-w"
 
 // Releases has the commit of each release, by its cluster version.
-var Releases = map[member.Version]string{1: "8f390b0", 2: "5efda83", 3: "4d0abc7", 4: "40ca1f5", 5: "0c8a41c", 6: "f6e34e0", 7: "9edf7bb"}
+var Releases = map[member.Version]string{1: "8f390b0", 2: "5efda83", 3: "4d0abc7", 4: "40ca1f5", 5: "0c8a41c", 6: "f6e34e0", 7: "9edf7bb", 8: "c0aef7c"}
 
 // ErrNoHistory means that a commit can't be built, because this copy of the repository lacks it.
 var ErrNoHistory = errors.New("the repository's history: run git fetch --unshallow")

@@ -36,6 +36,10 @@ func TestARollingUpgradeFromVersion7ChangesNothingThatWasServed(t *testing.T) {
 	rollFrom(t, member.Version7)
 }
 
+func TestARollingUpgradeFromVersion8ChangesNothingThatWasServed(t *testing.T) {
+	rollFrom(t, member.Version8)
+}
+
 func rollFrom(t *testing.T, from member.Version) {
 	rig.Parallel(t)
 	l, old := newLibrary(t, from, rig.Options{Nodes: 4}), rig.Release(t, from)

@@ -14,10 +14,11 @@ const (
 	Version6
 	Version7
 	Version8
+	Version9
 
 	// Previous is the version of 0.4, the oldest that may run beside this program.
 	// Data of every version is read.
 	Previous = Version4
 	// Newest is the version of this program.
-	Newest = Version8
+	Newest = Version9
 )
