@@ -21,9 +21,14 @@ type applied struct {
 	Data string
 }
 
+// largeCommand stands for one that takes every machine long to apply.
+const largeCommand = "large"
+
 // history is the log as all the machines of a test have applied it. Any two that differ at an
 // index break Raft's central promise.
 type history struct {
+	largeGate gate // every machine waits at it to apply largeCommand
+
 	mu      sync.Mutex
 	entries []applied
 }
@@ -61,6 +66,9 @@ type machine struct {
 
 func (m *machine) Apply(index member.LogIndex, term member.Epoch, data []byte) (any, error) {
 	m.gate.pass()
+	if string(data) == largeCommand {
+		m.history.largeGate.pass()
+	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if int(index) != len(m.entries)+1 {

@@ -2,6 +2,7 @@ package raft
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"io"
 	"slices"
@@ -209,12 +210,14 @@ func TestLagShowsAFollowerThatStopsApplying(t *testing.T) {
 		require.Less(t, stuck.Lag(), 3*heartbeat)
 
 		// A stall that all share, as for a large import, is no lag.
-		for _, id := range s.all() {
-			s.node(id).applyGate.shut()
-		}
-		time.Sleep(3 * time.Second)
+		s.history.largeGate.shut()
+		defer s.history.largeGate.open()
+		ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
+		defer cancel()
+		_, err := leader.Propose(ctx, []byte(largeCommand))
+		require.Error(t, err)
+		require.Error(t, ctx.Err(), "the stall lasts for the whole time")
 		require.Less(t, max(stuck.Lag(), sound.Lag(), leader.Lag()), 3*heartbeat)
-		s.heal()
 	})
 }
 
