@@ -28,6 +28,7 @@ shards of one run.
 Nothing that the cluster says of itself excuses a late start or a refusal. If you injected faults,
 state them with --down, --cut-off, --slow and --no-majority, as times since the run began. State changes of
 the catalogue with --withdrawn and --replaced: each must hold on every connected node within 2 s.
+Add --taken-down from the moment at which a takedown returned: no node at all may serve the title then.
 
 A start gets a cold start's 3 s only if a lookup found its segment unsaved. Where the record can't tell
 whether a start was late, or which of two shards' events came first, the verdict is UNDECIDED.
@@ -68,6 +69,7 @@ The exit status is 1 if a promise was broken.`,
 		record.NoRoom:     "`FROM-TO`: a time in which slots or disks were full, so that --no-refusals does not apply",
 		record.Slow:       "`FROM-TO`: a time in which disks, links, encoders or sources were slow or failing, so that viewers may stall or get unsaved segments",
 		record.Withdrawn:  "`TITLE=FROM-TO`, or TITLE=FROM- for good: a time in which a title, or a revision such as film~1, was withdrawn or deleted",
+		record.TakenDown:  "`TITLE=FROM-TO`, or TITLE=FROM- for good: the time from the return of a takedown until a release was sent",
 		record.Replaced:   "`REVISION=FROM-`, such as film~2=40s-: when a new revision was imported",
 	} {
 		flags.Func(string(kind), usage, func(text string) error {

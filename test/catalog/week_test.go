@@ -136,7 +136,11 @@ func (w *week) withdrawal() {
 	away := w.Except(coordinator, w.Nodes[0])[0]
 	w.CutOff(away)
 	release := w.audience.Withdrawn("t00001")
-	soon(func() { w.Wick("catalog", "withdraw", "t00001") })
+	var beginRelease func()
+	soon(func() {
+		w.Wick("catalog", "withdraw", "t00001")
+		beginRelease = w.audience.TakenDown("t00001")
+	})
 	w.gone(paths, w.Except(away)...)
 	soon(w.Heal)
 	w.gone(paths, away)
@@ -152,6 +156,7 @@ func (w *week) withdrawal() {
 	rig.Await(w.t, "a title that plays is prewarmed", func() bool { return w.title("free").SavedSegments == 2*len(media.Ladder) })
 	assert.Zero(w.t, w.title("held").SavedSegments)
 
+	beginRelease()
 	w.Wick("catalog", "release", "t00001")
 	release()
 	w.plays(paths, w.Nodes...)
@@ -225,8 +230,12 @@ func (w *week) deletion() {
 
 	w.audience.Withdrawn("t00002~1")
 	w.Wick("catalog", "delete", "t00002", "--old-revisions", "--yes")
+	w.audience.TakenDown("t00002~1")
 	w.audience.Withdrawn("t00003")
-	soon(func() { w.Wick("catalog", "delete", "t00003", "--yes") })
+	soon(func() {
+		w.Wick("catalog", "delete", "t00003", "--yes")
+		w.audience.TakenDown("t00003")
+	})
 	rig.Await(w.t, "status waits for that node alone", func() bool {
 		return strings.Contains(w.Wick("status"), "2 revisions; copies may be left on "+away.ID+"\n")
 	})

@@ -78,6 +78,11 @@ func (a *Audience) Withdrawn(id string) (end func()) {
 	return a.cluster.up.Faults.Begin(record.Withdrawn, id)
 }
 
+// TakenDown says that such a takedown has returned, so that not even a node that is cut off may serve it. Call end before a release.
+func (a *Audience) TakenDown(id string) (end func()) {
+	return a.cluster.up.Faults.Begin(record.TakenDown, id)
+}
+
 // Replaced says that from now new viewers must get a revision, such as film~2.
 func (a *Audience) Replaced(revision string) { a.cluster.up.Faults.Begin(record.Replaced, revision) }
 

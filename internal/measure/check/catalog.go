@@ -16,20 +16,23 @@ import (
 // reach is how long a change of the catalogue may take to hold on every connected node.
 const reach = record.Time(2 * time.Second / time.Microsecond)
 
-// absences lists when a revision was withdrawn or deleted, alone or with its whole title.
-func (j *judge) absences(id media.TitleID) []record.Interval {
-	return slices.Concat(j.stated(string(id.Base()), record.Withdrawn), j.stated(id.Exact(), record.Withdrawn))
+// absenceKinds are the ways to state that a title or a revision was withdrawn or deleted.
+var absenceKinds = []record.StatedKind{record.Withdrawn, record.TakenDown}
+
+// absences lists the times of some of those kinds for a revision, alone or with its whole title.
+func (j *judge) absences(id media.TitleID, kinds ...record.StatedKind) []record.Interval {
+	return slices.Concat(j.stated(string(id.Base()), kinds...), j.stated(id.Exact(), kinds...))
 }
 
 // withdrawn reports whether a revision was absent at some time between two moments.
 func (j *judge) withdrawn(id media.TitleID, from, to record.Time) bool {
-	return touches(j.absences(id), from, to)
+	return touches(j.absences(id, absenceKinds...), from, to)
 }
 
 // mayBeMissing excuses a 404. A title's own playlist outlives its first revision, which has the same id.
 func (j *judge) mayBeMissing(f *record.Fault) bool {
 	if f.Title == f.Title.Base() && strings.HasSuffix(f.Path, "/master.m3u8") {
-		return touches(j.stated(string(f.Title), record.Withdrawn), f.Since, f.At)
+		return touches(j.stated(string(f.Title), absenceKinds...), f.Since, f.At)
 	}
 	return j.withdrawn(f.Title, f.Since, f.At)
 }
@@ -58,7 +61,13 @@ func (j *judge) connected(node uint32, from, to record.Time) bool {
 
 // surelyAbsent reports whether every connected node had to refuse a revision throughout some time.
 func (j *judge) surelyAbsent(id media.TitleID, from, to record.Time) bool {
-	return slices.ContainsFunc(j.absences(id), func(t record.Interval) bool { return t.From+reach <= from && to <= t.To-reach })
+	spans := func(t record.Interval) bool { return t.From+reach <= from && to <= t.To-reach }
+	return j.takenDown(id, from, to) || slices.ContainsFunc(j.absences(id, record.Withdrawn), spans)
+}
+
+// takenDown reports whether every node had to, even one that was cut off. A takedown that has returned allows no delay.
+func (j *judge) takenDown(id media.TitleID, from, to record.Time) bool {
+	return slices.ContainsFunc(j.absences(id, record.TakenDown), func(t record.Interval) bool { return t.From <= from && to <= t.To })
 }
 
 // catalogue checks that nothing played while it was absent, and that new viewers got new revisions.
@@ -67,7 +76,8 @@ func (j *judge) catalogue() {
 		return
 	}
 	served := func(key media.Key, node uint32, from, to record.Time) {
-		if j.expect(SavedForever, !j.surelyAbsent(key.Title, from, to) || !j.connected(node, from, to)) {
+		hadHeard := j.surelyAbsent(key.Title, from, to) && j.connected(node, from, to)
+		if j.expect(SavedForever, !hadHeard && !j.takenDown(key.Title, from, to)) {
 			j.violate(SavedForever, "%s served %s at %s, while it was withdrawn or deleted", j.node(node), key, from)
 		}
 	}

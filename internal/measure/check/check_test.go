@@ -10,7 +10,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/wick-cluster/wick/internal/known"
 	"github.com/wick-cluster/wick/internal/measure/bench"
 	"github.com/wick-cluster/wick/internal/measure/bench/benchtest"
 	"github.com/wick-cluster/wick/internal/measure/record"
@@ -300,14 +299,17 @@ func TestAWithdrawnTitleMustNotPlay(t *testing.T) {
 
 // A takedown that has returned holds at once, on every node. In this record, n1 serves a start at 30 s.
 func TestATitleThatPlaysAfterItsTakedownReturnedIsAlwaysReported(t *testing.T) {
-	justAfter := judged(t, stating(record.Withdrawn, "t", 29, 40))
-	opts := stating(record.Withdrawn, "t", 27, 40)
+	broken := []Promise{SavedForever}
+	assert.Equal(t, broken, judged(t, stating(record.TakenDown, "t", 29, 40)).Broken(), "just after")
+	assert.Equal(t, broken, judged(t, stating(record.TakenDown, "t~1", 29, 32)).Broken(), "just before its release")
+	opts := stating(record.TakenDown, "t", 27, 40)
 	opts.Stated = append(opts.Stated, stating(record.CutOff, "n1", 26, 29).Stated...)
-	cutOff := judged(t, opts)
-	known.Bug(t, "Should NOT be empty", func(t require.TestingT) {
-		assert.NotEmpty(t, justAfter.Broken())
-		assert.NotEmpty(t, cutOff.Broken())
-	})
+	assert.Equal(t, broken, judged(t, opts).Broken(), "by a node that was cut off")
+
+	assert.Empty(t, judged(t, stating(record.TakenDown, "t", 31, 40)).Broken(), "it had not returned yet")
+	assert.Empty(t, judged(t, stating(record.TakenDown, "t", 27, 29)).Broken(), "it had been released")
+	assert.Empty(t, judged(t, stating(record.TakenDown, "t~2", 29, 40)).Broken(), "another revision")
+	assert.Empty(t, judged(t, stating(record.TakenDown, "t", 39, 42), fault(record.NotFound)).Broken(), "it may be missing")
 }
 
 func TestOnlyTheDeletedRevisionMayBeMissing(t *testing.T) {

@@ -48,7 +48,7 @@ func (j *judge) hadFault(from, to record.Time) bool {
 }
 
 func isOfCatalogue(s record.Stated) bool {
-	return s.Kind == record.Withdrawn || s.Kind == record.Replaced
+	return slices.Contains(absenceKinds, s.Kind) || s.Kind == record.Replaced
 }
 
 func touches(times []record.Interval, from, to record.Time) bool {

@@ -21,6 +21,7 @@ const (
 	NoRoom     StatedKind = "no-room"     // the cluster was short of slots or disk
 	Slow       StatedKind = "slow"        // disks, links, encoders or sources were slow or failing, which excuses no start
 	Withdrawn  StatedKind = "withdrawn"   // a title, or one revision such as film~1, was withdrawn or deleted
+	TakenDown  StatedKind = "taken-down"  // such a takedown had returned, and no release had been sent
 	Replaced   StatedKind = "replaced"    // a revision such as film~2 had been imported
 )
 
