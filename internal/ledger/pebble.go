@@ -130,8 +130,8 @@ func (s *pebbleStore) get(key []byte) ([]byte, bool, error) {
 	}
 	defer s.users.Done()
 	s.swap.RLock()
+	defer s.swap.RUnlock()
 	value, release, err := s.db.Get(key)
-	s.swap.RUnlock()
 	if errors.Is(err, pebble.ErrNotFound) {
 		return nil, false, nil
 	} else if err != nil {

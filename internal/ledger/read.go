@@ -88,10 +88,7 @@ func (l *Ledger) Saved(first media.Key, count uint32) ([]bool, error) {
 	if l.hidden(first.Title) || l.coverage.fillSaved(first, saved) {
 		return saved, nil
 	}
-	if l.writing.TryLock() { // a reader never waits for the log
-		_, _ = l.coverageOf(first.Title) // it is for the next call, and the read below meets any error too
-		l.writing.Unlock()
-	}
+	l.cacheCoverage(first.Title)
 	l.recent.fillSaved(first, saved)
 	end := first.At(first.Index + min(count, math.MaxUint32-first.Index))
 	err := l.eachStored(first, end, func(_ media.Rendition, index uint32) { saved[index-first.Index] = true })
@@ -99,6 +96,14 @@ func (l *Ledger) Saved(first media.Key, count uint32) ([]bool, error) {
 		return nil, fmt.Errorf("read segments from %s/%d: %w", first.Title, first.Index, err)
 	}
 	return saved, nil
+}
+
+// cacheCoverage prepares for the next read of a title, unless the log is being applied, for which no reader waits.
+func (l *Ledger) cacheCoverage(id media.TitleID) {
+	if l.writing.TryLock() {
+		defer l.writing.Unlock()
+		_, _ = l.coverageOf(id) // the caller's own read meets any error too
+	}
 }
 
 // eachStored visits the segments of one title that the store has, from first up to end.

@@ -42,11 +42,12 @@ type batch interface {
 }
 
 // each visits the pairs from lo up to hi for as long as visit asks for more.
-func each(db store, lo, hi []byte, visit func(key, value []byte) (more bool, err error)) error {
+func each(db store, lo, hi []byte, visit func(key, value []byte) (more bool, err error)) (err error) {
 	c, err := db.open(lo, hi)
 	if err != nil {
 		return err
 	}
+	defer func() { err = errors.Join(err, c.close()) }()
 	for more := true; more && err == nil; {
 		key, value, ok := c.next()
 		if !ok {
@@ -54,7 +55,7 @@ func each(db store, lo, hi []byte, visit func(key, value []byte) (more bool, err
 		}
 		more, err = visit(key, value)
 	}
-	return errors.Join(err, c.close())
+	return err
 }
 
 // sweep reads the catalogue's keys through one cursor a space. In order of id, that is several

@@ -92,7 +92,28 @@ func TestACoordinatorWhoseQueuePanicsResigns(t *testing.T) {
 
 func TestARequestForATitleThatMakesTheLedgerPanicEndsNoCoordinator(t *testing.T) {
 	term := trappedTerm(t, func(encode.Part) encode.Cost { return encode.Cost{} })
-	ask := wire.Ask{Key: media.Key{Title: "trap"}, Need: wire.Segment, Start: wire.Starts}
-	message := unreadDemand{arrived: time.Now(), from: 2, demand: &wire.Demand{Requests: []wire.Request{{Viewer: 7, Ask: ask}}}}
-	known.Bug(t, "trapped", func(t require.TestingT) { require.NotPanics(t, func() { term.readDemand(message) }) })
+	start := func(viewer wire.ViewerID, id media.TitleID) wire.Request {
+		return wire.Request{Viewer: viewer, Ask: wire.Ask{Key: media.Key{Title: id}, Need: wire.Segment, Start: wire.Starts, Ahead: 1}}
+	}
+	now := time.Now()
+	message := unreadDemand{arrived: now, from: 2, demand: &wire.Demand{Requests: []wire.Request{start(7, "trap"), start(8, "film")}}}
+	require.NotPanics(t, func() { term.readDemand(message) })
+	asks := term.inbox.Take(now).Asks
+	require.Len(t, asks, 1, "the message's other request gets through")
+	require.Equal(t, media.Key{Title: "film"}, asks[0].Key)
+	require.NotPanics(t, func() { term.inbox.Records(now, []media.Key{{Title: "trap"}}) }, "after a commit")
+}
+
+// Viewers repeat their requests to the next coordinator, whose queue would meet the same bug.
+func TestAPanicOfTheQueueCostsNoElection(t *testing.T) {
+	term := trappedTerm(t, func(encode.Part) encode.Cost { return encode.Cost{} })
+	term.Net = peertest.New(t, 3).Net(1)
+	wentOn := false
+	term.post(func(time.Time) { panic("trapped") })
+	term.post(func(time.Time) {
+		wentOn = true
+		_ = term.Consensus.Resign(term.ctx) // which ends the test
+	})
+	term.run()
+	known.Bug(t, "Should be true", func(t require.TestingT) { require.True(t, wentOn) })
 }

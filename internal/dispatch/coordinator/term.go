@@ -46,9 +46,9 @@ type term struct {
 }
 
 func newTerm(ctx context.Context, c *Coordinator, epoch member.Epoch) *term {
-	now := time.Now()
+	now, reads := time.Now(), newContainedLedger(c.Ledger, c.Log)
 	return &term{
-		Coordinator: c, ctx: ctx, epoch: epoch, inbox: inbox.New(now, epoch, c.Ledger, c.Cost), mail: make(chan struct{}, 1),
+		Coordinator: c, ctx: ctx, epoch: epoch, inbox: inbox.New(now, epoch, reads, c.Cost), mail: make(chan struct{}, 1),
 		events: make(chan func(time.Time), 64), outbox: make(chan queue.Effects, 64),
 		queue:   queue.New(now, queue.Config{Self: c.Self, Epoch: epoch, Policy: queue.DefaultPolicy(), Fleet: c.Fleet(), Predecessor: member.ID(c.predecessor.Swap(0))}),
 		readers: newDemandReaders(), feeder: &feeder{}, alarms: rate.NewLimiter(rate.Every(10*time.Second), 20),
