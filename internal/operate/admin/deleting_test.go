@@ -3,12 +3,14 @@ package admin
 import (
 	"context"
 	"errors"
+	"net/http"
 	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/wick-cluster/wick/internal/ledger"
+	"github.com/wick-cluster/wick/internal/media"
 )
 
 const folder = "s3://bucket/folder/"
@@ -60,4 +62,27 @@ func TestAWaitDoesNotEndOnAnOldFaultOfAnUnlistedArchive(t *testing.T) {
 	mended.Store(true)
 	require.True(t, f.left(t).Working)
 	require.Empty(t, f.left(t).Remains)
+}
+
+func TestTheDeletionsOfATitleSayWhereItsLostRevisionsAre(t *testing.T) {
+	f := newFollower(t)
+	f.handler.FindLost = func(_ context.Context, id media.TitleID) ([]string, error) {
+		switch id {
+		case "film":
+			return []string{"n3", folder}, nil
+		case "other":
+			return nil, nil
+		}
+		return nil, errors.New("n2 is silent")
+	}
+	for asked, want := range map[string][]string{"film": {"n3", folder}, "film~1": {"n3", folder}, "other": nil} {
+		places, err := f.client.LostRevisionsAt(t.Context(), asked)
+		require.NoError(t, err)
+		require.Equal(t, want, places, asked)
+	}
+	require.Empty(t, f.left(t).LostRevisionsAt, "with no title, nobody is asked")
+
+	reply := f.send(t, "GET /catalog/deletions?title=unsure", "")
+	require.Equal(t, http.StatusServiceUnavailable, reply.Code)
+	require.Contains(t, reply.Body.String(), "n2 is silent")
 }
