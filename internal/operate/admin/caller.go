@@ -148,16 +148,25 @@ func isRefusedByState(err error) bool {
 // unlessRepeated passes on the refusal of a change, unless an earlier attempt under the request's key has
 // made it. A promotion, for one, finds nothing staged the second time. The command then only fetches the first result.
 func (d *decider) unlessRepeated(ctx context.Context, cmd *ledger.Command, subject string, refused error) error {
-	c := callerOf(ctx)
-	if c == nil || c.keyed == nil || !isRefusedByState(refused) {
+	if !isRefusedByState(refused) {
 		return refused
 	}
-	once, _ := c.keyed.nextOnce(subject)
-	if _, made, err := d.Ledger.ResultOf(once); !made {
+	if made, err := d.wasMade(ctx, []byte(subject)); !made {
 		return cmp.Or(err, refused)
 	}
 	*cmd = ledger.Command{Once: []byte(subject)}
 	return nil
+}
+
+// wasMade reports whether an earlier attempt under the request's key has made its next command about a subject.
+func (d *decider) wasMade(ctx context.Context, subject []byte) (bool, error) {
+	c := callerOf(ctx)
+	if c == nil || c.keyed == nil {
+		return false, nil
+	}
+	once, _ := c.keyed.nextOnce(string(subject))
+	_, made, err := d.Ledger.ResultOf(once)
+	return made, err
 }
 
 // commit submits a command that rests on no setting but the caller's token. It is left to the caller to

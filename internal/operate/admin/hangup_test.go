@@ -82,7 +82,80 @@ func TestTheRepeatOfARevocationThatIsUnderWaySucceeds(t *testing.T) {
 
 func TestTheRepeatOfAnImportThatIsUnderWayIgnoresALaterChange(t *testing.T) {
 	status := repeatMeanwhile(t, newFollower(t), "POST /catalog", "id,duration\nfilm,10\n", "DELETE /titles/film")
-	known.Bug(t, `actual\s*: 412`, func(t require.TestingT) { require.Equal(t, http.StatusOK, status) })
+	require.Equal(t, http.StatusOK, status)
+}
+
+func TestBothAttemptsAtAnImportSucceedAndUndoNoLaterChange(t *testing.T) {
+	type request struct{ route, body string }
+	for _, first := range []request{
+		{"POST /catalog", "id,duration,name\nfilm,10,First\nother,10,\n"},
+		{"POST /catalog?base=/library", "id,source,name\nfilm,film.mp4,First\n"},
+		{"POST /catalog?skip_bad=true", "id,duration,name\nfilm,10,First\nother,10,\n"},
+		{"PUT /titles/film", `{"duration": 10, "name": "First", "available_until": "2099-01-01"}`},
+	} {
+		laters := []request{
+			{"PATCH /titles/film", `{"name": "Later", "available_until": "2098-01-01"}`},
+			{"PUT /titles/film", `{"source": "/library/another.mp4", "replace": true}`},
+		}
+		if strings.HasPrefix(first.route, "POST") { // a PUT answers with its title
+			laters = append(laters, request{"DELETE /titles/film", ""})
+		}
+		for _, later := range laters {
+			for _, isPlaced := range []bool{true, false} {
+				f, headers := newFollower(t), []string{api.IdempotencyHeader, "one"}
+				if isPlaced {
+					headers = append(headers, api.PlaceHeader, f.place(t))
+				}
+				var repeat *httptest.ResponseRecorder
+				var version uint64
+				f.handler.Commit = &lateEdit{lateResult{f, func() {
+					require.Equal(t, http.StatusOK, f.sendAt(t, f.place(t), later.route, later.body).Code)
+					version = f.leader.CatalogVersion()
+					repeat = f.sendWith(t, first.route, first.body, headers...)
+				}}}
+				answer := f.sendWith(t, first.route, first.body, headers...)
+				require.Equal(t, http.StatusOK, repeat.Code, "%s, and then %s: %s", first.route, later.route, repeat.Body)
+				require.NotRegexp(t, "left_out|overtaken", repeat.Body.String())
+				require.Equal(t, repeat.Body.String(), answer.Body.String())
+				require.Equal(t, version, f.leader.CatalogVersion())
+			}
+		}
+	}
+}
+
+// lateEdit is lateResult for the first command that changes a title.
+type lateEdit struct{ lateResult }
+
+func (l *lateEdit) Commit(ctx context.Context, cmd ledger.Command) (*ledger.Result, error) {
+	if len(cmd.Edits) == 0 {
+		return l.Committer.Commit(ctx, cmd)
+	}
+	return l.lateResult.Commit(ctx, cmd)
+}
+
+func TestTheRepeatOfAnImportNamesWhatTheFirstAttemptLost(t *testing.T) {
+	const csv = "id,duration,name\nfilm,10,Earlier\n"
+	f := newFollower(t)
+	f.mustImport(t, "id,duration\nfilm,10\n")
+	headers := []string{api.IdempotencyHeader, "one", api.PlaceHeader, f.place(t)}
+	f.mustSend(t, "PATCH /titles/film", `{"name": "Later"}`)
+	var repeat *httptest.ResponseRecorder
+	f.handler.Commit = &lateResult{f, func() { repeat = f.sendWith(t, "POST /catalog", csv, headers...) }}
+	require.Equal(t, http.StatusPreconditionFailed, f.sendWith(t, "POST /catalog", csv, headers...).Code)
+	require.Equal(t, http.StatusPreconditionFailed, repeat.Code)
+}
+
+func TestAKeyExcusesNoRowThatNeverWentIn(t *testing.T) {
+	f := newFollower(t)
+	f.mustImport(t, "id,duration\nfilm,10\n")
+	headers := []string{api.IdempotencyHeader, "one", api.PlaceHeader, f.place(t)}
+	require.Equal(t, http.StatusOK, f.sendAt(t, f.place(t), "DELETE /titles/film", "").Code)
+	require.Equal(t, http.StatusPreconditionFailed, f.sendWith(t, "POST /catalog", "id,duration\nfilm,10\n", headers...).Code)
+}
+
+func TestTheRepeatOfAPutThatIsUnderWayIgnoresADeletion(t *testing.T) {
+	status := repeatMeanwhile(t, newFollower(t), "PUT /titles/film", `{"duration": 10}`, "DELETE /titles/film")
+	known.Bug(t, `actual\s*: 404`, func(t require.TestingT) { require.Equal(t, http.StatusCreated, status) })
 }
 
 func TestAKeyedChangeIsNotWorkedOutAgainAfterAHangUp(t *testing.T) {

@@ -76,6 +76,9 @@ func (h *importHandler) importWhileCallerWaits(w http.ResponseWriter, r *http.Re
 func (h *importHandler) beginImport(r *http.Request) *importer.Import {
 	im := h.importer.Begin(cmp.Or(callerOf(r.Context()).place, h.Ledger.Applied()))
 	im.Confined = h.confinementOf(r)
+	if callerOf(r.Context()).keyed != nil {
+		im.WasMade = h.wasMade
+	}
 	return im
 }
 

@@ -41,6 +41,10 @@ type change struct {
 	skipped map[media.TitleID]bool
 	// found has the moves of the rows that are passed over.
 	found moves
+	// unfit has, in order, the bad rows that may have fitted their titles when an earlier attempt ran.
+	unfit []media.TitleID
+	// repeats is the change's subject, if recognizeRepeat found that an earlier attempt has made it.
+	repeats []byte
 }
 
 // settle corrects the change's report by what the ledger made of it.
@@ -120,7 +124,7 @@ func (r *Import) compare(ctx context.Context, findings []finding) (*change, erro
 		}
 		rest = time.Since(began)
 	}
-	return c, nil
+	return c, r.recognizeRepeat(ctx, c, findings)
 }
 
 func (r *Import) judge(c *change, f finding, titleState *ledger.TitleState) {
@@ -143,6 +147,9 @@ func (r *Import) judge(c *change, f finding, titleState *ledger.TitleState) {
 		c.status = http.StatusBadRequest
 	}
 	c.bad = append(c.bad, catalog.Problem{Line: f.Line, ID: f.ID, Cause: cause.Error()})
+	if r.mayHaveGoneIn(&f, titleState) {
+		c.unfit = append(c.unfit, f.ID)
+	}
 }
 
 // decide adds a row's part to a change, or says why it can't.

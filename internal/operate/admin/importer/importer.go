@@ -11,7 +11,6 @@ package importer
 import (
 	"cmp"
 	"context"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"net/http"
@@ -95,6 +94,8 @@ type Request struct {
 	// Salt, if set, is that of each revision which a re-encode makes. All attempts at one request have the same, so a
 	// repeat knows the revisions of the first.
 	Salt string
+	// WasMade, if set, reports whether an earlier attempt at the request has made the change with a subject. See repeat.go.
+	WasMade func(ctx context.Context, subject []byte) (bool, error)
 	// Defaults says that the import is no decision, as when a machine starts. See defaults.go.
 	Defaults bool
 	// Withdrawn, if set, withdraws or releases the titles in the same step.
@@ -259,12 +260,7 @@ func (r *Import) commit(ctx context.Context, findings []finding) (*change, error
 		if r.DryRun || changesNothing {
 			return c, nil
 		}
-		c.Since, c.Defaults, c.Once = r.place, r.Defaults, r.subjectOf(c, findings)
-		if r.Ledger.Has(member.Version7) {
-			c.Requires = ledger.EveryRevision // one that loses is a bad row, which may refuse the others
-			c.Growth = c.growth()
-		}
-		result, err := r.Commit(ctx, c.Command)
+		result, err := r.Commit(ctx, r.commandOf(c, findings))
 		if err == nil {
 			c.settle(result)
 			return c, nil
@@ -276,25 +272,17 @@ func (r *Import) commit(ctx context.Context, findings []finding) (*change, error
 	}
 }
 
-// subjectOf names a change by what its rows were found to hold. The ledger makes each only once for all repeats of
-// a request, and a repeat that finds other media in a file is another change. The findings are in order of id.
-func (r *Import) subjectOf(c *change, findings []finding) []byte {
-	subject, edits := sha256.New(), c.Edits
-	for i := range findings {
-		f := &findings[i]
-		if len(edits) == 0 || edits[0].ID != f.ID {
-			continue
-		}
-		edits = edits[1:]
-		fmt.Fprintln(subject, f.ID)
-		if !r.Replace || f.plan == nil || f.plan.Source == nil { // only with Replace does a repeat read the file again
-			continue
-		}
-		for _, track := range f.plan.Listed {
-			fmt.Fprintln(subject, track.Inputs)
-		}
+func (r *Import) commandOf(c *change, findings []finding) ledger.Command {
+	if c.repeats != nil {
+		return ledger.Command{Once: c.repeats}
 	}
-	return subject.Sum(nil)
+	cmd := c.Command
+	cmd.Since, cmd.Defaults, cmd.Once = r.place, r.Defaults, r.onceOf(c, findings)
+	if r.Ledger.Has(member.Version7) {
+		cmd.Requires = ledger.EveryRevision // one that loses is a bad row, which may refuse the others
+		cmd.Growth = c.growth()
+	}
+	return cmd
 }
 
 // check refuses a change that must not go in.
