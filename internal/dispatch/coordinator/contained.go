@@ -53,7 +53,9 @@ func (c *containedLedger) Saved(first media.Key, count uint32) (saved []bool, er
 func (c *containedLedger) read(id media.TitleID, read func() error) error {
 	err := contain.Run(read)
 	if errors.Is(err, contain.ErrPanic) {
-		c.complain.Do(func() { c.log.Error("the coordinator can't read a title, and passes over it", "title", id, "error", err) })
+		c.complain.Do(func() {
+			c.log.Error("the coordinator can't read a title, and passes over it", "title", id, "error", err)
+		})
 	}
 	return err
 }
