@@ -212,7 +212,7 @@ func TestLagShowsAFollowerThatStopsApplying(t *testing.T) {
 		// A stall that all share, as for a large import, is no lag.
 		s.history.largeGate.shut()
 		defer s.history.largeGate.open()
-		ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
+		ctx, cancel := context.WithTimeout(s.t.Context(), 3*time.Second)
 		defer cancel()
 		_, err := leader.Propose(ctx, []byte(largeCommand))
 		require.Error(t, err)
