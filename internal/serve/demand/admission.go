@@ -24,8 +24,8 @@ const (
 	mayRisk = 10
 	// lostMemory is the number of requests over which admissions.lost is averaged.
 	lostMemory = 64
-	// warmWithin is how long a viewer whose opening is saved is held. With a tick's delay, it leaves a quarter of the
-	// promised second.
+	// warmWithin is how long a viewer of a partly saved title is held, since it may begin at a saved segment. With a
+	// tick's delay, it leaves a quarter of the promised second.
 	warmWithin = time.Second - 3*TickEvery
 )
 
@@ -220,7 +220,7 @@ func (t *Table) tickAdmissions(now time.Time, newEpoch bool) {
 
 func (k *pendingViewer) outOfTime(now time.Time) bool {
 	waited := now.Sub(k.at)
-	warmStartIsLate := !k.Cold && waited >= warmWithin
+	warmStartIsLate := !k.Waits && waited >= warmWithin
 	return warmStartIsLate || waited >= VerdictWithin(true)
 }
 
@@ -256,8 +256,8 @@ func (t *Table) decideAlone(now time.Time, k *pendingViewer) (answered bool) {
 		return false
 	case !outage && t.heard.Sub(k.asked) > admission.Patience(false): // the coordinator is there, and too busy
 		k.wake(wire.Verdict{Refusal: wire.NoSlots})
-	case few && !k.Cold: // its first segment waits in no line
-		t.letIn(now, k.Arrival, k.wake)
+	case few && !k.Waits: // the coordinator would not have it wait in line either
+		t.letIn(now, k.Arrival, markDelayed(k.wake))
 	default:
 		k.wake(wire.Verdict{Refusal: wire.NoVerdict})
 	}

@@ -101,11 +101,11 @@ func TestOriginWithNoCoordinatorRisksColdViewersOnlyAtFirst(t *testing.T) {
 	require.Equal(t, []wire.Verdict{whole, {Refusal: wire.NoVerdict}}, p.verdicts)
 }
 
-// The premiere's own crowd has used up the credit, and its opening is saved.
+// The premiere's own crowd has used up the credit, and nothing of it is saved yet.
 func TestANewViewerIsHeldThroughAnElection(t *testing.T) {
 	for election, want := range map[time.Duration]wire.Verdict{time.Second: whole, time.Hour: {Refusal: wire.NoVerdict}} {
 		p := newAdmissionRig(wire.View{})
-		p.Admit(p.now, title, wire.Arrival{Title: "premiere", Unsaved: wire.Unsaved{1, 1, 1, 1}, Cold: true}, func(v wire.Verdict) {
+		p.Admit(p.now, title, wire.Arrival{Title: "premiere", Unsaved: wire.Unsaved{1, 1, 1, 1}, Cold: true, Waits: true}, func(v wire.Verdict) {
 			p.verdicts = append(p.verdicts, wire.Verdict{Rungs: v.Rungs, Refusal: v.Refusal})
 		})
 		came := p.now
@@ -133,6 +133,22 @@ func TestAWarmStartIsHeldThroughAnElectionOnlyWhileItHasTime(t *testing.T) {
 		}
 		require.Equal(t, []wire.Verdict{want}, p.verdicts)
 		require.WithinRange(t, p.now, came.Add(600*time.Millisecond), came.Add(time.Second-2*demand.TickEvery))
+	}
+}
+
+// The origin can't know which rung the player will take, or where it will begin.
+func TestAViewerOfAPartlySavedTitleIsHeldOnlyAsLongAsAWarmStart(t *testing.T) {
+	letIn := wire.Verdict{Rungs: whole.Rungs, Delayed: true}
+	for full, want := range map[bool]wire.Verdict{false: letIn, true: {Refusal: wire.NoVerdict}} {
+		p := newAdmissionRig(wire.View{Full: full})
+		onlyLowestRung := wire.Arrival{Title: "film", Unsaved: wire.Unsaved{0.9, 1, 1, 1}, Cold: true}
+		p.Admit(p.now, title, onlyLowestRung, func(v wire.Verdict) { p.verdicts = append(p.verdicts, v) })
+		came := p.now
+		for ; len(p.verdicts) == 0; p.Tick(p.now) {
+			p.now = p.now.Add(time.Millisecond)
+		}
+		require.LessOrEqual(t, p.now.Sub(came), time.Second-2*demand.TickEvery)
+		require.Equal(t, []wire.Verdict{want}, p.verdicts)
 	}
 }
 
