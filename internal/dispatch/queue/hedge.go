@@ -67,13 +67,21 @@ func (l *lease) stalled(now time.Time) bool {
 		return now.Sub(l.termed) >= ackWithin
 	case !l.acked && l.worker.heard.Sub(l.termed) >= deafAfter:
 		return true
-	case !l.waiting.IsZero(): // one more try shows whether only this node can't reach the source
-		unproven := len(l.job.leases) == 1 || l.job.onlyGuestsHold()
-		return now.Sub(l.waiting) >= sourcePatience && unproven
+	case !l.waiting.IsZero():
+		return now.Sub(l.waiting) >= sourcePatience && l.job.sourceIsWorthATry()
 	case l.stuck.IsZero():
 		return false
 	}
 	return start || now.Sub(l.stuck) >= wire.SlightHoldUp
+}
+
+// sourceIsWorthATry reports whether one more lease should show if only the present workers can't reach a job's source.
+func (j *job) sourceIsWorthATry() bool {
+	if j.onlyGuestsHold() {
+		return true
+	}
+	anyReads := slices.ContainsFunc(j.leases, func(l *lease) bool { return l.waiting.IsZero() })
+	return len(j.leases) < attempts && !anyReads
 }
 
 func (l *lease) mayHedge(now time.Time) bool {
@@ -125,18 +133,19 @@ func (q *Queue) hedge(now time.Time, l *lease) {
 
 // hedgeOnAnotherHost places the hedge of a member that waits for its source, since the nodes of a host share their routes.
 func (q *Queue) hedgeOnAnotherHost(now time.Time, l *lease) (placed bool) {
-	j, host := l.job, q.hosts[l.worker.id]
-	if l.waiting.IsZero() || host == "" {
+	j := l.job
+	if l.waiting.IsZero() || q.hosts[l.worker.id] == "" {
 		return false
 	}
 	avoid := slices.Clone(j.failedOn)
 	for _, h := range q.holders {
-		if q.hosts[h.id] == host {
+		onItsHost := func(tried *lease) bool { return q.hosts[tried.worker.id] == q.hosts[h.id] }
+		if slices.ContainsFunc(j.leases, onItsHost) {
 			avoid = append(avoid, q.byID[h.id])
 		}
 	}
 	fits := func(h *holder) bool { return j.fits(q.byID[h.id], avoid) }
-	helpedElsewhere := l.shared && j.helper != nil && !j.helper.worker.guest() && !slices.Contains(avoid, j.helper.worker)
+	helpedElsewhere := j.helper != nil && !j.helper.worker.guest() && !slices.Contains(avoid, j.helper.worker)
 	if helpedElsewhere && !slices.ContainsFunc(q.holders, fits) {
 		q.release(j.helper) // so that it may take the whole job
 	}

@@ -1,6 +1,7 @@
 package queue_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -251,12 +252,33 @@ func TestAJobThatWaitsForItsSourceIsTriedOnAnotherHost(t *testing.T) {
 }
 
 func TestTwoHostsWithoutTheStoreShutNoTitleThatAThirdCanRead(t *testing.T) {
-	r, k := newRig(t, 3, 8), key("film", 5)
-	r.SetMembers([]member.Member{{ID: 1, Host: "a"}, {ID: 2, Host: "b"}, {ID: 3, Host: "c"}})
+	for _, hosts := range []string{"abc", "aabbcc"} {
+		for _, sound := range "abc" {
+			r, k := newRig(t, len(hosts), 8), key("film", 5)
+			var members []member.Member
+			for i, host := range hosts {
+				members = append(members, member.Member{ID: member.ID(i + 1), Host: string(host)})
+				if host != sound {
+					r.cutOff.Add(member.ID(i + 1))
+				}
+			}
+			r.SetMembers(members)
+			r.ask(1, need(k))
+			for range 20 {
+				r.restate(need(k), 250*time.Millisecond)
+				require.Empty(t, r.View(r.now).Unreadable, "of %s, only %c has the store", hosts, sound)
+			}
+			require.True(t, slices.ContainsFunc(r.holders(k), func(id member.ID) bool { return !r.cutOff.Has(id) }))
+		}
+	}
+}
+
+func TestThreeMembersWithoutTheStoreShutNoTitleThatAFourthCanRead(t *testing.T) {
+	r, k := newRig(t, 7, 8), key("film", 5)
 	r.stalled = k.Title
 	r.ask(1, need(k))
-	r.restate(need(k), 1500*time.Millisecond)
-	require.Len(t, r.holders(k), 2)
+	r.restate(need(k), 3*time.Second)
+	require.Len(t, r.holders(k), 3)
 	for _, id := range r.holders(k) {
 		r.cutOff.Add(id)
 	}
