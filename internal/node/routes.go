@@ -30,11 +30,12 @@ func (n *node) routes() http.Handler {
 	probes := n.probePool()
 	accessLog := n.startAccessLog()
 	media := origin.New(origin.Config{
-		OnUnknown: probes.Missed, AccessLog: accessLog, Restarted: n.Restarted,
+		OnUnknown: probes.Missed, AccessLog: accessLog, Restarted: n.Restarted, WarmElsewhere: n.warmElsewhere,
 		Ledger: n.ledger, Consensus: n.consensus, AwaitReadLease: n.mayAnswerViewers, Demand: n.demand, Copies: n.copies, Encoder: n.encoder, Stills: n.stills,
 		Keys: n.signingKeys(), Vault: drm.NewVault(n.ledger), Access: n.Access, Spool: origin.Spool{Dir: n.Dir, Free: n.spare},
 		LendLease: n.readLease.Lend, Limits: n.Limits, OnStart: history.Add, OnSetback: history.AddSetback, Log: n.Log, Metrics: n.metrics,
 	})
+	n.tellWhatIsWarm(media)
 	mux := http.NewServeMux()
 	viewers := home.Teach(n.Self, n.copies.HomeOf, media)
 	mux.Handle(hls.Root, viewers)

@@ -110,6 +110,8 @@ type Config struct {
 	Spool  Spool
 	// Restarted is when this process took the port over from an earlier one, if it did.
 	Restarted time.Time
+	// WarmElsewhere, if set, reports whether another node's SeemsWarm holds for a path.
+	WarmElsewhere func(ctx context.Context, path string) bool
 	// AccessLog, if set, gets an entry for each request.
 	AccessLog *accesslog.Log
 	// OnStart, if set, hears how long each start or seek waited for its segment.

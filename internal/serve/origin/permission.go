@@ -133,13 +133,13 @@ func (x *exchange) findTitle(file hls.File, preview bool) (*media.Title, error) 
 
 // titleOf gives a viewer who opens a title by the catalogue's id the live revision, and a preview the newest.
 // Every other path names its own.
-func (x *exchange) titleOf(file hls.File, preview bool) (*media.Title, bool, error) {
+func (o *Origin) titleOf(file hls.File, preview bool) (*media.Title, bool, error) {
 	id := file.Key.Title
 	if !file.IsEntrance() || id != id.Base() {
-		return x.cfg.Ledger.Title(id)
+		return o.cfg.Ledger.Title(id)
 	}
 	if preview {
-		return x.cfg.Ledger.Newest(id)
+		return o.cfg.Ledger.Newest(id)
 	}
-	return x.cfg.Ledger.Live(id)
+	return o.cfg.Ledger.Live(id)
 }

@@ -1,8 +1,10 @@
 package origin
 
 import (
+	"context"
 	"errors"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/wick-cluster/wick/internal/serve/hls"
@@ -22,6 +24,9 @@ const refuseWarmAfter = 900 * time.Millisecond
 // warmLeaseWithin leaves another tenth for the read.
 const warmLeaseWithin = 800 * time.Millisecond
 
+// askOthersAfter is how long a start waits for the lease before other nodes are asked about it. Most never wait.
+const askOthersAfter = 50 * time.Millisecond
+
 var errRestarting = newRefusal("catching_up", "this node has just restarted, and is catching up with the cluster", "1")
 
 // awaitFirstLease holds a request at a node that has just started, if it is not to wait as long as any other.
@@ -32,7 +37,8 @@ func (x *exchange) awaitFirstLease() error {
 		return nil
 	}
 	_, rest, _ := strings.Cut(x.r.URL.Path, hls.Root) // after any signature
-	file, known := hls.ParsePath(hls.Root + rest)
+	path := hls.Root + rest
+	file, known := hls.ParsePath(path)
 	switch {
 	case !known:
 	case !x.surelyStarts(file):
@@ -40,17 +46,24 @@ func (x *exchange) awaitFirstLease() error {
 			return x.cfg.AwaitReadLease(x.r.Context(), until)
 		}
 	case !x.skipsRefused():
-		return x.awaitLeaseForStart(file, inPlace)
+		return x.awaitLeaseForStart(path, file, inPlace)
 	}
 	return nil
 }
 
 // awaitLeaseForStart refuses a warm start in its own time, which is shorter than other requests'. It looks at the
-// ledger as late as it can, since that is still being replayed.
-func (x *exchange) awaitLeaseForStart(file hls.File, inPlace bool) error {
+// ledger as late as it can, since that is still being replayed. Only the others know what was saved while it was down.
+func (x *exchange) awaitLeaseForStart(path string, file hls.File, inPlace bool) error {
 	x.countTimeInSocket()
-	err := x.cfg.AwaitReadLease(x.r.Context(), x.arrived.Add(warmLeaseWithin))
-	if err == nil || !x.seemsWarm(file) {
+	ctx, stopAsking := context.WithCancel(x.r.Context())
+	defer stopAsking()
+	var warmElsewhere atomic.Bool
+	if ask := x.cfg.WarmElsewhere; ask != nil {
+		defer time.AfterFunc(askOthersAfter, func() { warmElsewhere.Store(ask(ctx, path)) }).Stop()
+	}
+	err := x.cfg.AwaitReadLease(ctx, x.arrived.Add(warmLeaseWithin))
+	isCold := func() bool { return !warmElsewhere.Load() && !x.SeemsWarm(path) }
+	if err == nil || isCold() {
 		x.heldByRestart = inPlace && time.Since(x.arrived) > slowStart
 		return nil
 	}
@@ -73,9 +86,14 @@ func (x *exchange) countTimeInSocket() {
 	}
 }
 
-// seemsWarm reports whether a start's segment is saved. The ledger may be stale, so this only sets a deadline.
-func (x *exchange) seemsWarm(file hls.File) bool {
-	title, found, _ := x.titleOf(file, false)
+// SeemsWarm reports whether the segment of a start at some path is saved. The ledger may be stale, so this only sets
+// a deadline.
+func (o *Origin) SeemsWarm(path string) bool {
+	file, known := hls.ParsePath(path)
+	if !known {
+		return false
+	}
+	title, found, _ := o.titleOf(file, false)
 	if !found {
 		return false
 	}
@@ -86,7 +104,7 @@ func (x *exchange) seemsWarm(file hls.File) bool {
 	if title.Plan.Track(key.Rendition) == nil {
 		return false
 	}
-	_, saved, _ := x.cfg.Ledger.Record(title.Key(key.Rendition, key.Index))
+	_, saved, _ := o.cfg.Ledger.Record(title.Key(key.Rendition, key.Index))
 	return saved
 }
 

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wick-cluster/wick/internal/known"
+	"github.com/wick-cluster/wick/internal/sleep"
 )
 
 func newRestartedWorld(t *testing.T, leaseAfter time.Duration) *world {
@@ -17,9 +18,9 @@ func newRestartedWorld(t *testing.T, leaseAfter time.Duration) *world {
 }
 
 // newStartedWorld is a node whose process has just begun. After a crash, inPlace is zero.
-func newStartedWorld(t *testing.T, inPlace time.Time, leaseAfter time.Duration) *world {
+func newStartedWorld(t *testing.T, inPlace time.Time, leaseAfter time.Duration, options ...func(*Config)) *world {
 	restarted := time.Now()
-	return newWorld(t, func(cfg *Config) {
+	return newWorld(t, append(options, func(cfg *Config) {
 		cfg.Restarted = inPlace
 		cfg.AwaitReadLease = func(_ context.Context, until time.Time) error {
 			time.Sleep(min(time.Until(until), leaseAfter-time.Since(restarted)))
@@ -28,7 +29,7 @@ func newStartedWorld(t *testing.T, inPlace time.Time, leaseAfter time.Duration) 
 			}
 			return nil
 		}
-	})
+	})...)
 }
 
 func TestOnlyAStartIsRefusedWhileARestartedNodeGetsItsLease(t *testing.T) {
@@ -136,6 +137,33 @@ func TestARefusalForWantOfAFirstLeaseHasAFifthOfItsTimeToSpare(t *testing.T) {
 }
 
 func TestAStartOfASegmentThatWasSavedWhileItsNodeWasDownIsAnsweredInASecond(t *testing.T) {
+	for name, c := range map[string]struct {
+		path        string
+		answerAfter time.Duration
+		status      int
+		within      time.Duration
+	}{
+		"a saved segment":        {"/titles/film/720p/0.m4s", 400 * time.Millisecond, http.StatusServiceUnavailable, promised[true]},
+		"an unsaved one":         {"/titles/film/480p/0.m4s", 400 * time.Millisecond, http.StatusOK, promised[false]},
+		"and nobody who answers": {"/titles/film/480p/0.m4s", time.Hour, http.StatusOK, promised[false]},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			other := newWorld(t)
+			other.save(segment(0), 1)
+			began := time.Now()
+			w := newStartedWorld(t, time.Time{}, 2*time.Second, func(cfg *Config) {
+				cfg.WarmElsewhere = func(ctx context.Context, path string) bool {
+					return sleep.For(ctx, c.answerAfter) && other.SeemsWarm(path)
+				}
+			})
+			time.AfterFunc(1900*time.Millisecond, func() { w.save(segment(0), 1) }) // as it catches up
+			require.Equal(t, c.status, w.get(c.path).Code, name)
+			require.LessOrEqual(t, time.Since(began), c.within, name)
+		})
+	}
+}
+
+func TestAWarmStartThatNoOtherNodeTellsOfIsAnsweredInASecond(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		began, w := time.Now(), newStartedWorld(t, time.Time{}, 2*time.Second)
 		time.AfterFunc(1900*time.Millisecond, func() { w.save(segment(0), 1) }) // as it catches up
