@@ -7,4 +7,4 @@
 - **Test:** `TestAViewerOfAPartlySavedTitleIsHeldOnlyAsLongAsAWarmStart`. `TestANewViewerIsHeldThroughAnElection` now has a title with nothing saved.
 - **Cost:** If no coordinator answers for 750 ms, such a viewer goes in with the whole ladder. If the cluster was full, or its node has risked ten other titles, it is refused with a retry hint, where it waited up to 2.1 s for the next coordinator.
 - **Wrong guess:** that the node waited for its read lease. It answered other viewers meanwhile.
-- **The rest of that record:** Seven new viewers and one seek were refused in time, under faults. Two watchers were [refused too soon](a-watcher-was-refused-before-its-deadline.md). Cutting two of the coordinator's four links at that distance causes an election, since a detour then takes longer than the 600 ms that the monitors allow it. No start was late in those trials.
+- **The rest of that record:** Seven new viewers and one seek were refused in time, under faults. Two watchers were refused 0.1 s too soon. Cutting two of the coordinator's four links at that distance causes an election, since a detour then takes longer than the 600 ms that the monitors allow it. No start was late in those trials.
