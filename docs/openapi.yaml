@@ -839,9 +839,9 @@ paths:
       operationId: reopen
       tags: [Backups and recovery]
       summary: Has a recovered cluster serve media without a backup
-      description: It first lists the archive, however long that takes. It is for wick's own commands, which call the peer port with the operator's certificate. No token will do. It answers once the change holds on every node, so allow it a minute.
+      description: It lists the archive and outwaits given-up nodes, however long that takes. It is for wick's own commands, which call the peer port with the operator's certificate. No token will do.
       responses:
-        "200": {description: OK, content: {application/json: {schema: {allOf: [{$ref: '#/components/schemas/ReopenResult'}, {$ref: '#/components/schemas/Unconfirmed'}]}}}}
+        "200": {description: OK, content: {application/json: {schema: {$ref: '#/components/schemas/ReopenResult'}}}}
         default: {$ref: '#/components/responses/Refusal'}
 components:
   securitySchemes:
@@ -1480,6 +1480,7 @@ components:
         listening: {type: boolean, description: 'Says that the node has just started, and may yet hear of more members.'}
         recovering: {type: boolean, description: 'Says that it has accepted a loss, and `led` that it has a leader.'}
         led: {type: boolean}
+        disk_stalled: {type: boolean, description: 'Says that its disk is known to hang, so that it could not begin a history.'}
         new: {type: boolean, description: Says that the node shows no trace of any cluster.}
         awaits_restore: {type: boolean}
     ReopenResult:

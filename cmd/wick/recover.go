@@ -20,6 +20,7 @@ const (
 	restartPatience = 3 * time.Second
 	recoverTimeout  = 10 * time.Minute
 	awaitsRestore   = `serves no media until "wick ledger restore", or "wick recover --no-backup" if there is no backup`
+	handInFolders   = `Takedowns that only they know of are lost, until you start a node from "wick join" on the segments/ of one that knows.`
 )
 
 func recoverCommand() *cobra.Command {
@@ -78,6 +79,9 @@ and revocations. If there is no backup, say so with --no-backup, now or later.`,
 		best, err := found.Best()
 		if err != nil {
 			return err
+		}
+		if len(found.LeftOut) > 0 {
+			fmt.Fprintf(out, "Left out, and so no longer trusted: %s. %s\n", names(found.LeftOut, false), handInFolders)
 		}
 		if !accept {
 			return fmt.Errorf("nothing was changed: add --accept-loss to go on from the ledger of %s, with the members %s", best.ID, names(survey.IDs(found.Members), false))

@@ -13,6 +13,7 @@ import (
 
 	"github.com/wick-cluster/wick/internal/operate/api"
 	"github.com/wick-cluster/wick/internal/sleep"
+	"github.com/wick-cluster/wick/internal/storage/disk"
 )
 
 func restartCommand() *cobra.Command {
@@ -121,7 +122,8 @@ func restartNode(ctx context.Context, node *api.Client, id string) (api.Process,
 		}
 		cluster, err := node.Cluster(ctx)
 		takesWork := func(n api.Node) bool {
-			healthy := n.Fault == "" || n.Draining
+			onlyFull := n.Fault == disk.ErrFull.Error() // it still encodes and serves
+			healthy := n.Fault == "" || n.Draining || onlyFull
 			return n.ID == id && n.Up && healthy
 		}
 		if err == nil && !slices.ContainsFunc(cluster.Nodes, takesWork) {

@@ -13,7 +13,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
-	"github.com/wick-cluster/wick/internal/known"
 	"github.com/wick-cluster/wick/internal/operate/api"
 )
 
@@ -74,8 +73,8 @@ func TestANodeWhoseDiskWasFullAlreadyCountsAsRestarted(t *testing.T) {
 	}))
 	defer server.Close()
 
-	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
 	defer cancel()
 	_, err := restartNode(ctx, api.New(server.URL, ""), "n1")
-	known.Bug(t, "takes no work|deadline exceeded", func(t require.TestingT) { require.NoError(t, err) })
+	require.NoError(t, err)
 }

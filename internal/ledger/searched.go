@@ -24,6 +24,18 @@ func (l *Ledger) ArchiveIsUnsearched() bool {
 	return stored.Value != nil && through < l.CatalogVersion()
 }
 
+// HasEvicted reports whether some segment of a track is recorded as evicted. A failed read counts as no, and so
+// may an eviction of the last moments.
+func (l *Ledger) HasEvicted(name media.TitleID) (found bool) {
+	first, end := allOf(name)
+	_ = each(l.db, appendRecordKey(nil, first), appendRecordKey(nil, end), func(_, value []byte) (bool, error) {
+		record, err := parseRecord(value)
+		found = err == nil && record.Evicted()
+		return !found, err
+	})
+	return found
+}
+
 // HasLost reports whether the ledger knows nothing of the name of some stored segments. A failed read counts as yes.
 func (l *Ledger) HasLost(name media.TitleID) bool {
 	_, known, _ := l.Title(name)

@@ -15,3 +15,5 @@
 **Still open.** A folder that is emptied before it has met the cluster takes the last record with it, and nothing is left to read: `TestATakedownOutlivesAGivenUpNodeThatIsEmptiedBeforeItReturns`.
 
 A node that `--members` left out has lost its certificate. Its file has tokens and releases too, so to merge it unasked would give a stolen machine the cluster. The operator hands it in through a new member, and the node's log says so: `TestANodeThatIsNoMemberAnyMoreHandsOverItsTakedowns`.
+
+To take only the restrictions from such a file is no way out. A folder that alone has a true withdrawal, and a stolen one into which somebody wrote a withdrawal, have the same bytes and the same key, and no surviving record tells them apart. So whatever heeds the first lets a machine that the operator has shut out take any title off air, for good. Only the operator knows which it is. `wick recover` used to say nothing of this, and now names those nodes before it changes anything: `TestARecoveryNamesTheNodesWhoseTakedownsItLeavesOut`.

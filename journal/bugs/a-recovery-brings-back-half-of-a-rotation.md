@@ -1,4 +1,4 @@
-# A recovery brings back half of a rotation (open)
+# A recovery brings back half of a rotation
 
 **Found by** an independent test of recoveries, by a model.
 
@@ -6,6 +6,12 @@
 
 **Cause.** No merge carries the list of trusted authorities.
 
-**Fix.** None was attempted. A restore could drop each authority that the backup has a successor of and no longer lists. But machines that went back with their files still run under the old one, so the restore could end its own majority. And a holder of the old secret may have read the new token by then. A second rotation, which the status asks for, settles both.
+**Fix.** A restore ends each authority that the backup has a successor of and no longer lists. Machines that went back with their files still run under the old one, and the restore would shut them out, perhaps with its own majority. So it first asks the members, and leaves the list alone if one runs under that authority, or if no majority answers.
 
-**Test.** `TestALaterBackupEndsARotationThatARecoveryBroughtBack`, which is expected to fail.
+The list is shortened and not removed, so `wick status` still asks for a rotation. A holder of the old secret may have read the signing keys between the recovery and the restore.
+
+**Test.** `TestALaterBackupEndsARotationThatARecoveryBroughtBack`, `TestARestoreEndsNoAuthorityThatAMemberMayNeed`, `TestARestoreEndsNoRotationThatIsUnderWay`.
+
+**Cost.** One call between nodes, which only a cluster of version 9 makes.
+
+**Still open.** Until such a restore the old secret is trusted: `TestADiskEndsARotationThatARecoveryBroughtBack`. The disks' files say that a rotation began, and not that it ended. They could say both, which was not built. Each node merges its file as it starts, when the others may not answer yet, so the question to the members would have to be repeated in the background.

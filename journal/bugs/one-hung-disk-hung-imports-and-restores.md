@@ -14,4 +14,4 @@ Giving sources only to nodes without a fault was rejected: an idle disk can hang
 
 **Cost.** A disk with 64 overdue operations drops further sums, which costs a reading later. A restore that names the stalled node with `--server` fails.
 
-**What remains,** by reading: a restore still waits for a disk that hangs after the unpacking, and a restart is still taken before the stall is noticed.
+Two gaps were [closed later](a-disk-that-had-just-hung-held-a-restore-and-a-restart.md).

@@ -48,3 +48,15 @@ func TestANodeWithAHungDiskPassesOnARestoreAndRefusesARestart(t *testing.T) {
 	_, err = hung.API.Restart(t.Context())
 	assert.ErrorContains(t, err, "its disk is stalled")
 }
+
+func TestANodeWhoseDiskHasOnlyJustHungRefusesARestart(t *testing.T) {
+	rig.Parallel(t)
+	c := rig.Up(t, rig.Options{Nodes: 3})
+	disks := c.MountDisks()
+	coordinator, _ := c.Coordinator()
+	hung := c.Except(coordinator)[0]
+	disks[hung].Freeze()
+	defer disks[hung].Thaw()
+	_, err := hung.API.Restart(t.Context())
+	require.ErrorContains(t, err, "its disk is stalled")
+}

@@ -99,3 +99,12 @@ func TestANodeThatIsNoMemberAnyMoreHandsOverItsTakedowns(t *testing.T) {
 	startNode(t, clusterFile(c), "n4", folder)
 	rig.Await(t, "the title is withdrawn again", func() bool { return !plays() })
 }
+
+func TestARecoveryNamesTheNodesWhoseTakedownsItLeavesOut(t *testing.T) {
+	rig.Parallel(t)
+	c := rig.Up(t, rig.Options{})
+	c.Nodes[2].Kill()
+	wipe(t, c.Nodes[:2], "")
+	out := wick(t, "recover", "--accept-loss", "--members", "n1,n2", "--cluster", clusterFile(c))
+	require.Contains(t, out, "no longer trusted: n3. Takedowns that only they know of are lost")
+}

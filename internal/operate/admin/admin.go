@@ -78,6 +78,8 @@ type Config struct {
 	Scratch     string                 // a folder in which to unpack a backup
 	// DiskStalled reports whether the node's disk hangs.
 	DiskStalled func() bool
+	// DiskHangs tests the disk first, which takes seconds if it does hang.
+	DiskHangs func() bool
 	// Superseded reports whether the cluster has gone on in another history than this node's.
 	Superseded func() bool
 	// ArchiveLocation is where this node evicts to, if it does.
@@ -129,6 +131,7 @@ func New(cfg Config) *Handler {
 	}
 	h.importing.serveImportsToPeers()
 	h.merger.serveDiskToPeers()
+	h.merger.serveAuthorityToPeers()
 	h.monitor.serveEmptinessToPeers()
 	h.routeTitles()
 	h.routeCredentials()

@@ -76,8 +76,13 @@ func (h *backupHandler) receiveBackup(w http.ResponseWriter, r *http.Request) (a
 	if err != nil {
 		return api.RestoreResult{}, err
 	}
-	defer b.Close()
 	_ = http.NewResponseController(w).SetReadDeadline(time.Time{}) // a backup is read to its end, and not to the body's
+	return h.unlessDiskHangs(func() (api.RestoreResult, error) { return h.restoreInTurn(r, b) })
+}
+
+// restoreInTurn may outlive its request.
+func (h *backupHandler) restoreInTurn(r *http.Request, b *backup.Backup) (api.RestoreResult, error) {
+	defer b.Close()
 	h.restoring.Lock()
 	defer h.restoring.Unlock()
 	if err := h.authorize(r); err != nil { // which may have changed meanwhile
@@ -136,6 +141,9 @@ func (h *backupHandler) mergeBackup(ctx context.Context, b *backup.Backup) (_ ap
 			return *result, err
 		}
 		if err := h.addSuccessions(ctx, Successions(b.Ledger)); err != nil {
+			return *result, err
+		}
+		if err := h.merger.endOldAuthorities(ctx, b.Ledger); err != nil {
 			return *result, err
 		}
 	}

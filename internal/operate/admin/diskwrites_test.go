@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"net/http/httptest"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -39,4 +40,20 @@ func TestARotationThatOnlyOneDiskHasStillGivesTheNewToken(t *testing.T) {
 	reply := f.serve(t.Context(), "POST /token/rotate", strings.NewReader(`{"grace": 0}`))
 	require.Contains(t, reply.Body.String(), `"token":`)
 	require.Regexp(t, `"unsettled":".*1 of the 2 disks`, reply.Body.String())
+}
+
+func TestARecoveryWithNoBackupEndsThoughNoDiskHasRoom(t *testing.T) {
+	f := newFollower(t)
+	f.change(func() { f.history = member.NewHistory(true) })
+	f.handler.merger.callPeer = func(_ context.Context, _ member.ID, path string, _, _ any) error {
+		if path == writeDiskPath {
+			return errors.New("no space left")
+		}
+		return nil
+	}
+	reply := httptest.NewRecorder()
+	f.handler.mux.ServeHTTP(reply, httptest.NewRequestWithContext(t.Context(), http.MethodPost, "/api/v1/recovery/reopen", nil))
+	require.Equal(t, http.StatusOK, reply.Code, reply.Body.String())
+	require.False(t, f.handler.awaitsRestore())
+	require.EqualValues(t, 1, f.takedowns.Load(), "it outwaits the leases of given-up nodes")
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"math"
 	"net/http/httptest"
 	"os"
 	"path/filepath"
@@ -84,8 +85,10 @@ func newFollowerFrom(t *testing.T, first []byte) *follower {
 		Archive:        archive.New(archive.Config{Net: peertest.New(t, 1).Net(1)}),
 		Decisions:      decisions.Open(new(decisionstest.Store), 1),
 		Process:        func() api.Process { return api.Process{} },
+		Remains:        func() api.Remains { return api.Remains{Fork: math.MaxUint64} }, // no decision follows a recovery
 		Suspects:       func() []media.TitleID { return nil },
 		DiskStalled:    func() bool { return false },
+		DiskHangs:      func() bool { return false },
 		Scratch:        f.scratch,
 		Log:            slog.New(slog.DiscardHandler),
 	})

@@ -8,8 +8,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
-	"github.com/wick-cluster/wick/internal/known"
 	"github.com/wick-cluster/wick/internal/operate/admin/roster"
+	"github.com/wick-cluster/wick/internal/operate/api"
 	"github.com/wick-cluster/wick/internal/operate/clusterfile"
 )
 
@@ -46,7 +46,38 @@ func TestARecoveryInMidUpgradeThatLeavesNobodyOutSucceeds(t *testing.T) {
 }
 
 func TestARecoveryInMidUpgradeFromVersion5RevokesTheNodesThatItLeftOut(t *testing.T) {
-	f, err := recoverInMidUpgrade(t, member.Version5, 4)
-	requireRefusal(t, err, http.StatusConflict, "keep their certificates")
-	known.Bug(t, "should have 1 item", func(t require.TestingT) { require.Len(t, roster.Revoked(f.leader), 1) })
+	for _, version := range []member.Version{member.Previous, member.Version5} {
+		f, err := recoverInMidUpgrade(t, version, 4)
+		require.NoError(t, err)
+		require.Equal(t, []member.ID{4}, roster.Removed(f.leader), "a node judges certificates by this list")
+		require.Empty(t, roster.Revoked(f.leader), "an older node would apply a revocation otherwise")
+	}
+}
+
+func TestANodeWhoseDiskHangsBeginsNoRecovery(t *testing.T) {
+	f := newFollower(t)
+	f.handler.DiskHangs = func() bool { return true }
+	f.handler.AcceptLoss = func([]member.Member, member.History) { t.Error("it stops, and can't start again") }
+	request := httptest.NewRequestWithContext(t.Context(), http.MethodPost, "/api/v1/recovery", nil)
+	_, err := f.handler.recovery.acceptLoss(request, api.MembersRequest{Members: clusterfile.DescribeAll(f.file.Members)})
+	requireRefusal(t, err, http.StatusConflict, "--without n2")
+}
+
+func TestATokenFromBeforeTheFirstRestoreOutlastsWhatThatRecoveryGaveUp(t *testing.T) {
+	withEachSource(t, func(t *testing.T, keep func(*follower) func(*follower)) {
+		lost := newFollower(t)
+		lost.tokens(t, http.MethodPost, "revoked")
+		fork := lost.leader.Applied()
+		lost.tokens(t, http.MethodPost, "cms")
+		lost.tokens(t, http.MethodDelete, "revoked")
+
+		next := lost.successor(t, fork)
+		next.tokens(t, http.MethodPost, "cms")
+		next.reopens(t, fork)
+		require.NoError(t, next.Barrier(t.Context()))
+		next.reopens(t, next.leader.Applied())
+		keep(lost)(next)
+		require.True(t, next.hasToken("cms"))
+		require.False(t, next.hasToken("revoked"))
+	})
 }

@@ -117,7 +117,7 @@ const stopTimeout = 20 * time.Second
 
 // restart answers with the process that is about to be replaced, once the cluster can spare it.
 func (h *nodeHandler) restart(r *http.Request) (api.Process, error) {
-	if h.DiskStalled() {
+	if h.DiskHangs() {
 		return api.Process{}, refusal(http.StatusServiceUnavailable, "its disk is stalled, so it could not start again: mend or remove it, or restart the others by name")
 	}
 	// The node goes on if its caller hangs up. Leave that it got and never used would keep the others from restarting.

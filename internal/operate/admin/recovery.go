@@ -60,6 +60,9 @@ func (h *recoveryHandler) acceptLoss(r *http.Request, req api.MembersRequest) (a
 	if h.Process().Ready {
 		return api.None{}, refusal(http.StatusConflict, "%s is ready, so the cluster needs no recovery", h.Self)
 	}
+	if h.DiskHangs() {
+		return api.None{}, refusal(http.StatusConflict, "the disk of %[1]s is stalled, so nothing was changed: mend it, or give up its ledger with --without %[1]s", h.Self)
+	}
 	next := member.NewHistory(true)
 	if r.URL.Query().Get("others") == "1" {
 		next = next.GivingUpNodes()
@@ -84,10 +87,26 @@ func (h *recoveryHandler) reopen(r *http.Request) (result api.ReopenResult, _ er
 		h.Log.Error("some evicted segments may lack their records: to search again, make a backup and restore it", "error", err)
 	}
 	h.Log.Warn("the operator has no backup, so the cluster serves what its ledger allows")
-	return result, h.set(ctx, h.reopening(history)...)
+	if err := h.set(ctx, h.reopening(history)...); err != nil {
+		return result, err
+	}
+	return result, h.awaitReopening(r.Context())
 }
 
-// forkPrefix, with the history that a log had last reopened, names the index at which its next recovery ended.
+// awaitReopening outwaits the nodes that the recovery gave up. Unlike a takedown, it succeeds though no disk can
+// record it, since a cluster that loses its ledgers again is recovered again.
+func (h *recoveryHandler) awaitReopening(ctx context.Context) error {
+	if _, err := h.ReadLease.AwaitTakedown(ctx); err != nil {
+		return refusal(http.StatusServiceUnavailable, "the recovery has ended, but may not hold on every node yet, so repeat it: %v", err)
+	}
+	if err := h.merger.writeDisks(ctx); err != nil {
+		h.Log.Warn("the recovery has ended, but too few disks have recorded that yet", "error", err)
+	}
+	return nil
+}
+
+// forkPrefix, with the history that a log had last reopened, names the index at which its next recovery began.
+// Cluster version 8 noted where that ended.
 const forkPrefix = "fork-after/"
 
 // reopening gives the settings that end a recovery.
@@ -95,18 +114,18 @@ func (d *decider) reopening(history member.History) []ledger.Setting {
 	settings := []ledger.Setting{ledger.Reopen(history)}
 	if d.Ledger.AwaitsRestore(history) {
 		last := ledger.LastReopened(d.Ledger.Setting)
-		settings = append(settings, jsonSetting(forkPrefix+last.String(), d.Ledger.Applied()))
+		settings = append(settings, jsonSetting(forkPrefix+last.String(), d.Remains().Fork))
 	}
 	return settings
 }
 
 // forkAfter gives an index by which the recovery after a given one had begun, or else the last recovery.
 func (d *decider) forkAfter(reopened member.History) member.LogIndex {
-	var ended uint64
+	var noted uint64
 	fork := d.Remains().Fork
 	value, _ := d.Ledger.Setting(forkPrefix + reopened.String())
-	if json.Unmarshal(value, &ended) == nil {
-		fork = min(fork, ended)
+	if json.Unmarshal(value, &noted) == nil {
+		fork = min(fork, noted)
 	}
 	return member.LogIndex(fork)
 }
@@ -128,10 +147,6 @@ func (h *recoveryHandler) revokeOthers(r *http.Request, newest api.Member) (api.
 	}
 	if len(settings) == 0 {
 		return api.None{}, nil
-	}
-	if h.Ledger.AwaitVersion(r.Context(), member.Version6) != nil { // older nodes know no revocations
-		return api.None{}, refusal(http.StatusConflict, "that is done, but the nodes that are no members keep their certificates: "+
-			"start every member with the new program, and repeat this before the restore")
 	}
 	return api.None{}, h.set(r.Context(), settings...)
 }

@@ -11,9 +11,10 @@ import (
 
 	"github.com/wick-cluster/wick/internal/contain"
 	"github.com/wick-cluster/wick/internal/operate/admin/backup"
+	"github.com/wick-cluster/wick/internal/operate/api"
 )
 
-// unpackPause is how long a backup's unpacking may stand still on a disk that is stalled.
+// unpackPause is how long a restore may wait for a disk that is stalled.
 const unpackPause = 10 * time.Second
 
 // unpack reads a backup onto the node's disk. If that hangs, it answers 503, so that the command goes on at another node.
@@ -48,6 +49,31 @@ func (h *backupHandler) unpack(body io.Reader) (*backup.Backup, error) {
 			return nil, stalled
 		}
 	}
+}
+
+// unlessDiskHangs waits for the restore of an unpacked backup. If the disk hangs, it answers 503 as unpack does.
+// The restore then ends once the disk is back, which is harmless, since a backup may be merged twice.
+func (h *backupHandler) unlessDiskHangs(restore func() (api.RestoreResult, error)) (api.RestoreResult, error) {
+	var result api.RestoreResult
+	ended := make(chan error, 1)
+	go func() {
+		ended <- contain.Run(func() (err error) {
+			result, err = restore()
+			return err
+		})
+	}()
+	const poll = time.Second
+	for lastSound := time.Now(); time.Since(lastSound) < unpackPause; {
+		select {
+		case err := <-ended:
+			return result, err
+		case <-time.After(poll):
+		}
+		if !h.DiskStalled() {
+			lastSound = time.Now()
+		}
+	}
+	return api.RestoreResult{}, refusal(http.StatusServiceUnavailable, "the disk of %s is stalled, so the restore is unfinished: repeat it at another node", h.Self)
 }
 
 // lentReader is a request's body in the hands of a goroutine that may outlive the request, and must then leave it alone.

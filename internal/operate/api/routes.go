@@ -219,8 +219,8 @@ var (
 	}})
 	// RevokeOthers ends the certificate of every id up to the given one, unless it is a member's.
 	RevokeOthers = route[Member, None]("revokeOthers", "POST /recovery/revoke", Options{ByClusterFile: true, WhileUpgrading: true})
-	// Reopen has a recovered cluster serve media without a backup. It first lists the archive, however long that takes.
-	Reopen = route[None, ReopenResult]("reopen", "POST /recovery/reopen", Options{ByClusterFile: true, TakesDown: true})
+	// Reopen has a recovered cluster serve media without a backup. It lists the archive and outwaits given-up nodes, however long that takes.
+	Reopen = route[None, ReopenResult]("reopen", "POST /recovery/reopen", Options{ByClusterFile: true})
 )
 
 var (

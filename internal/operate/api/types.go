@@ -232,6 +232,8 @@ type Remains struct {
 	// Recovering says that it has accepted a loss, and Led that it has a leader.
 	Recovering bool `json:"recovering,omitempty"`
 	Led        bool `json:"led,omitempty"`
+	// DiskStalled says that its disk is known to hang, so that it could not begin a history.
+	DiskStalled bool `json:"disk_stalled,omitempty"`
 	// New says that the node shows no trace of any cluster.
 	New           bool `json:"new,omitempty"`
 	AwaitsRestore bool `json:"awaits_restore,omitempty"`

@@ -68,7 +68,7 @@ func (s *Survey) UnderWay() bool {
 }
 
 // furthest is the node whose ledger holds every other's, if any does: the first to have begun a
-// recovery, or else the first with the longest log. Of no nodes, it is an empty one.
+// recovery, or else the first with the longest log, on a sound disk if any is. Of no nodes, it is an empty one.
 func furthest(nodes []*Node) *Node {
 	if len(nodes) == 0 {
 		return &Node{}
@@ -87,7 +87,7 @@ func isAhead(a, b api.Remains) bool {
 		return !b.Recovering
 	}
 	if holds(b, a) {
-		return false
+		return holds(a, b) && b.DiskStalled && !a.DiskStalled
 	}
 	return holds(a, b) || a.LogIndex > b.LogIndex
 }

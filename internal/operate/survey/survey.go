@@ -51,6 +51,8 @@ type Survey struct {
 	Nodes []*Node
 	// GivenUp are the nodes that are no members, and were not asked or did not answer. They may hold read leases.
 	GivenUp []string
+	// LeftOut are all the nodes that are no members, and are not known to have been removed.
+	LeftOut []string
 	// Newest is the node with the highest id that anyone has heard of.
 	Newest api.Member
 	// named says that the operator has given the members, and so has accounted for every other node.
@@ -121,11 +123,15 @@ func take(listed []api.Member, choice Choice, ask func(api.Member) *Node) (*Surv
 		s.Members = append(s.Members, heard[id].Member)
 	}
 	for id, n := range heard {
-		unheard := isSilent(n) || slices.Contains(choice.Without, id)
-		if unheard && !s.isMember(n) && !wasRemoved(id) {
+		if s.isMember(n) || wasRemoved(id) {
+			continue
+		}
+		s.LeftOut = append(s.LeftOut, id)
+		if isSilent(n) || slices.Contains(choice.Without, id) {
 			s.GivenUp = append(s.GivenUp, id)
 		}
 	}
+	slices.SortFunc(s.LeftOut, compareIDs)
 	slices.SortFunc(s.GivenUp, compareIDs)
 	return s, nil
 }

@@ -201,3 +201,11 @@ func TestTheRemovalOfAMachineWhoseJoinHasNoNameHidesNoLedger(t *testing.T) {
 	require.NoError(t, err)
 	known.Bug(t, "does not contain", func(t require.TestingT) { require.Contains(t, IDs(s.Members), "n4") })
 }
+
+func TestARecoveryBeginsAtAHungDiskOnlyIfThatHasTheBestLedger(t *testing.T) {
+	hung := with(kept(30, 1, first), func(r *api.Remains) { r.DiskStalled = true })
+	for index, chosen := range map[uint64]string{30: "n2", 29: "n1"} {
+		nodes := map[string]api.Remains{"n1": hung, "n2": kept(index, 1, first), "n3": empty(first)}
+		scene{file: first, nodes: nodes, members: first, chosen: chosen}.check(t, (*Survey).Best)
+	}
+}

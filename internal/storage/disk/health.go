@@ -42,6 +42,30 @@ func (s *Store) Stalled() bool {
 	return s.monitor.stalled()
 }
 
+// Hangs is Stalled, after a write that tests the disk now. An idle disk could otherwise have hung unnoticed.
+func (s *Store) Hangs() bool {
+	const poll = 10 * time.Millisecond
+	for !s.monitor.beginProbe() {
+		if s.Stalled() {
+			return true
+		}
+		time.Sleep(poll)
+	}
+	probed := make(chan struct{})
+	go func() {
+		defer close(probed)
+		s.monitor.probe(true)
+	}()
+	for !s.Stalled() {
+		select {
+		case <-probed:
+			return false
+		case <-time.After(poll):
+		}
+	}
+	return true
+}
+
 // OutOfFiles reports whether an operation failed for want of a file descriptor, which is no fault
 // of the disk or of a copy.
 func OutOfFiles(err error) bool {
@@ -160,6 +184,15 @@ func (m *monitor) health() room.Disk {
 		m.store.log.Info("the disk takes copies again")
 	}
 	return h
+}
+
+// beginProbe reports false if one is under way.
+func (m *monitor) beginProbe() bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	wasIdle := !m.probing
+	m.probing = true
+	return wasIdle
 }
 
 // probe may try a write of its own, since nobody sends work to a sick disk.

@@ -61,6 +61,11 @@ func (s *archiveSearch) catchUp(ctx context.Context) (err error) {
 	stored, through := s.cfg.Ledger.ArchiveSearch()
 	if stored.Value == nil {
 		through = version
+		defer func() {
+			if err != nil { // the ledger does not say that a search is due
+				s.noted = nil
+			}
+		}()
 	}
 	if s.noted == nil || !bytes.Equal(s.noted.Value, stored.Value) {
 		s.noted = nil
@@ -95,7 +100,9 @@ func (s *archiveSearch) catchUp(ctx context.Context) (err error) {
 	return nil
 }
 
-// namesUnknownAt lists the archive's names that the ledger may have lacked at a version of its catalogue.
+// namesUnknownAt lists the archive's names that the ledger may have lacked at a version of its catalogue. A ledger
+// that went back to a snapshot may have had a title imported again before anybody looked. Its tracks are known by
+// having objects in the archive, and no record of any.
 func (s *archiveSearch) namesUnknownAt(ctx context.Context, version uint64) (names []media.TitleID, _ error) {
 	for _, folder := range s.ownedFolders() {
 		listed, err := s.cfg.Archive.Names(ctx, folder)
@@ -111,7 +118,8 @@ func (s *archiveSearch) namesUnknownAt(ctx context.Context, version uint64) (nam
 	}
 	slices.Sort(names)
 	return slices.DeleteFunc(slices.Compact(names), func(name media.TitleID) bool {
-		return knowsChanges && !changed[name.Base()] && !s.cfg.Ledger.HasLost(name)
+		isUnchanged := knowsChanges && !changed[name.Base()]
+		return isUnchanged && !s.cfg.Ledger.HasLost(name) && s.cfg.Ledger.HasEvicted(name)
 	}), nil
 }
 

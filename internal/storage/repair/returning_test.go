@@ -2,7 +2,6 @@ package repair_test
 
 import (
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -73,8 +72,23 @@ func TestATitleThatIsImportedBeforeTheKeepersFirstListingGetsItsEvictedSegmentsB
 	c.stopAndLoseTitle()
 	c.Import(copiestest.Length)
 	c.startAll()
-	require.Eventually(t, c.Node(3).Archive.Writable, patience, poll)
-	known.Bug(t, "never satisfied", func(t require.TestingT) {
-		require.Eventually(t, func() bool { return c.Ledger.Records() > 0 }, 3*time.Second, poll)
-	})
+	require.Eventually(t, func() bool { return c.Ledger.Records() == uint64(len(c.segments)) }, patience, poll)
+	for _, s := range c.segments {
+		c.watch(1, s)
+	}
+}
+
+func TestASaveBeforeTheKeepersFirstListingFindsAnEvictedSegment(t *testing.T) {
+	t.Parallel()
+	c := newArchived(t, buckettest.Start(t))
+	c.stopAndLoseTitle()
+	c.Import(copiestest.Length)
+	c.Node(3).Announced(c.History())
+	first := c.segments[0]
+	other := copiestest.NewSegment(int(first.Key.Index), size+1)
+	claim, err := c.Node(3).Save(t.Context(), other.Key, other.Body, media.Start, 2)
+	require.NoError(t, err)
+	c.Claim(other, claim.Receipts)
+	record := c.Record(first)
+	known.Bug(t, "Not equal", func(t require.TestingT) { require.Equal(t, first.Digest, record.Digest) })
 }

@@ -45,11 +45,16 @@ func RevokedAmong(l *ledger.Ledger, members []member.Member) []member.ID {
 }
 
 // RevokeAllBut gives the settings that revoke every id up to the highest, except those of the members.
+// Nodes before version 6 know no revocations, so those ids are only marked as removed, and Run does the rest.
 func RevokeAllBut(l *ledger.Ledger, members []member.Member, highest member.ID) (settings []ledger.Setting) {
 	s := state{members: members, revoked: Revoked(l)}
 	for id := member.ID(1); id <= highest; id++ {
-		if s.awaitsRevocation(id) {
+		switch {
+		case !s.awaitsRevocation(id):
+		case l.Has(member.Version6):
 			settings = append(settings, ledger.Revoke(id))
+		case !Leaving(l, id):
+			settings = append(settings, ledger.Switch(ledger.RemovedPrefix+id.String(), true))
 		}
 	}
 	return settings
