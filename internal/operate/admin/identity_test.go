@@ -572,3 +572,46 @@ func TestASidecarThatACopyReplacedStaysOutOnceThatIsRemoved(t *testing.T) {
 	s.must(api.Catalog{Replace: true}, sourceRow("a", "/library/a.mp4"))
 	assert.Len(t, s.filesOf("a").Live.Plan.Listed, 1)
 }
+
+func TestTheImportThatGivesARestrictedTitleItsFileAirsThatUnderNoListedID(t *testing.T) {
+	const head, listed = "id,source,name,available_from,available_until\n", "new,/library/new.mp4,new,,\n"
+	newFiles := func() map[string]string {
+		return map[string]string{"/library/old.mp4": "old", "/library/new.mp4": "film"}
+	}
+	for _, dates := range []string{"2999-01-01,", ",2001-01-01"} {
+		s := newShelf(t, newFiles())
+		result := s.must(api.Catalog{}, head+listed+"cms,/library/new.mp4,,"+dates+"\n")
+		assert.Empty(t, s.onAir(), dates)
+		assert.Contains(t, fmt.Sprint(result.Notes), "it is a file of title cms", dates)
+	}
+
+	before := maps.Clone(restrictions)
+	delete(before, "deleted")
+	before["staged"] = func(s *shelf, id, location string) {
+		s.must(api.Catalog{Stage: true, Reencode: true}, sourceRow(id, location))
+	}
+	for name, restrict := range before {
+		s := newShelf(t, newFiles())
+		s.must(api.Catalog{}, sourceRow("cms", "/library/old.mp4"))
+		restrict(s, "cms", "/library/old.mp4")
+		assert.Equal(t, 1, s.must(api.Catalog{Replace: true}, head+listed+"cms,/library/new.mp4,,,\n").Replaced, name)
+		assert.NotContains(t, s.onAir(), "new", name)
+	}
+
+	s := newShelf(t, newFiles())
+	_, err := s.try(api.Catalog{}, head+"new,/library/new.mp4,new,,2998-01-01\ncms,/library/new.mp4,,2997-01-01,\n")
+	requireRefusal(t, err, http.StatusConflict, "is a file of title cms")
+}
+
+func TestOneImportGivesANewFileSeveralTitlesThatAnOperatorMeant(t *testing.T) {
+	const head = "id,source,name,available_from\n"
+	for _, rows := range []string{
+		"film,/library/film.mp4,film,\ncms,/library/film.mp4,,\n",
+		"film,/library/film.mp4,film,2999-01-01\ncms,/library/film.mp4,,2999-01-01\n",
+		"film,/library/film.mp4,The Film,\ncms,/library/film.mp4,,2999-01-01\n",
+		"film,/library/film.mp4,,\ncms,/library/film.mp4,,2999-01-01\n",
+	} {
+		s := newShelf(t, map[string]string{"/library/film.mp4": "film"})
+		assert.Equal(t, 2, s.must(api.Catalog{Replace: true, DryRun: true}, head+rows).Added, rows)
+	}
+}

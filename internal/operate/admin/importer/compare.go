@@ -154,12 +154,9 @@ func (r *Import) judge(c *change, f finding, titleState *ledger.TitleState) {
 
 // decide adds a row's part to a change, or says why it can't.
 func (r *Import) decide(c *change, f *finding, titleState *ledger.TitleState) error {
-	if f.passed == nil && f.plan != nil { // a title may have got the file since it was read
-		claimants, err := r.claimants(f, titleState)
-		if err != nil {
+	if f.passed == nil && f.plan != nil {
+		if err := r.passOverLate(f, titleState); err != nil {
 			return err
-		} else if len(claimants) > 0 {
-			f.passed = &passedOver{owner: claimants[0]}
 		}
 	}
 	if f.passed != nil {

@@ -23,6 +23,7 @@ func (r *Import) KeepIDs(ctx context.Context) error {
 	var inUse map[media.TitleID]bool
 	restricted := map[string]media.TitleID{}
 	r.fresh, r.chosen = map[media.TitleID]bool{}, map[media.TitleID]*catalog.Row{}
+	r.chosenAt = map[media.FileID][]*catalog.Row{}
 	dropped := map[media.TitleID]bool{}
 	for i := range r.Rows {
 		row := &r.Rows[i]
@@ -34,7 +35,8 @@ func (r *Import) KeepIDs(ctx context.Context) error {
 		located.Source = location
 		namings := located.Namings()
 		if namings == nil {
-			r.chosen[row.ID] = &located
+			place := media.PlaceID(location)
+			r.chosen[row.ID], r.chosenAt[place] = &located, append(r.chosenAt[place], &located)
 			continue
 		}
 		row.Listed = media.IsListable(location)

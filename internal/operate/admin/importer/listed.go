@@ -26,6 +26,8 @@ import (
 type passedOver struct {
 	owner owners.Owner
 	moves moves
+	// isComing says that the owner is to get the file from another row of this import. Only its id is known then.
+	isComing bool
 	// revises says that the row would give the owner a new revision, if it had the owner's id.
 	revises bool
 	// otherAccount says why the owner's keys are not known to be those of the import's account.
@@ -68,6 +70,54 @@ func (r *Import) claimants(f *finding, state *ledger.TitleState) (all []owners.O
 		all = append(all, owners.Owner{TitleFiles: ledger.TitleFiles{ID: id}})
 	}
 	return all, nil
+}
+
+// passOverLate is the last look at a probed row before it is committed. A title may have got the file since it was
+// read, or be about to get it from another row, which may be committed hours later.
+func (r *Import) passOverLate(f *finding, state *ledger.TitleState) error {
+	coming, err := r.comingClaimant(f, state)
+	if err != nil {
+		return err
+	}
+	claimants, err := r.claimants(f, state)
+	if len(claimants) > 0 {
+		f.passed = &passedOver{owner: claimants[0]}
+	} else if coming != "" {
+		f.passed = &passedOver{owner: owners.Owner{TitleFiles: ledger.TitleFiles{ID: coming}}, isComing: true}
+	}
+	return err
+}
+
+// comingClaimant gives a title that an operator's row gives a listed row's file, and that will keep it from viewers
+// in some way that the listed row would not. If the operator has named that row too, both titles are meant.
+func (r *Import) comingClaimant(f *finding, state *ledger.TitleState) (media.TitleID, error) {
+	others := r.chosenAt[media.PlaceID(f.location)]
+	if len(others) == 0 || !f.Listed || !f.HasListedName() || f.same != nil {
+		return "", nil
+	}
+	file, own := f.plan.Source.FileID(), r.availabilityAfter(f.Row, state)
+	present, err := r.Owners.Of(file)
+	if err != nil {
+		return "", ownError{err}
+	}
+	for _, row := range others {
+		if slices.ContainsFunc(present, func(o owners.Owner) bool { return o.ID == row.ID }) { // claimants judges it
+			continue
+		}
+		other, err := r.Ledger.TitleState(row.ID)
+		if err != nil {
+			return "", ownError{err}
+		}
+		next := &media.Title{ID: other.Next, Plan: *f.plan, Availability: r.availabilityAfter(row, &other)}
+		owner := owners.Owner{TitleFiles: ledger.TitleFiles{ID: row.ID, Revisions: []*media.Title{next}}}
+		if next.Held == "" || r.Stage { // with Stage, the listed row's title is held too
+			owner.Live = next
+		}
+		if owner.Bars(file, own, time.Now()) {
+			return row.ID, nil
+		}
+	}
+	return "", nil
 }
 
 // afterItsRow gives an owner the dates that its chosen row is about to set.
@@ -185,6 +235,7 @@ func (r *Import) notePassed(c *change, f *finding, state *ledger.TitleState) err
 		if r.DryRun {
 			c.Changes = append(c.Changes, api.Change{ID: string(owner.ID), Outcome: api.Updated})
 		}
+	case f.passed.isComing:
 	case owner.ID == r.forgotten[f.ID]:
 		note = fmt.Sprintf("%q is passed over: it may be the file of title %s, which was deleted. If it is not, import a row with an id of your own.", file, owner.ID)
 	case len(owner.Revisions) == 0:

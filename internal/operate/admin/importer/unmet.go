@@ -28,10 +28,10 @@ func (r *Import) checkUnmet(f *finding, state *ledger.TitleState) error {
 			`to make it the master, import a row with no "name", or else remove the row or the file`, file, id)
 	case state.Current != nil && changesOwnTitle:
 		return fmt.Errorf("%q is not its master: to withdraw it, or give it dates or keys, import a row with its present source", file)
-	case len(f.passed.owner.Revisions) == 0:
-		return nil
 	case r.dropsRestriction(f, ownerState):
 		return fmt.Errorf("%q is a file of title %s: to withdraw that, or give it dates or keys, import a row with that id and its present source", file, id)
+	case len(f.passed.owner.Revisions) == 0:
+		return nil
 	case f.passed.otherAccount != nil:
 		return fmt.Errorf("%q is a file of title %s, and %w, in a row with that id", file, id, f.passed.otherAccount)
 	case f.passed.revises:
@@ -50,7 +50,8 @@ func (r *Import) dropsRestriction(f *finding, state ledger.TitleState) bool {
 	}
 	lacksKeys := r.rowOf(owner.ID) == nil && r.givesOtherKeys(owner.ID, &state)
 	isUnmet := lacksKeys || r.restricts(f.Row, &state)
-	return isUnmet && slices.ContainsFunc(owner.Revisions, f.isMasterOf)
+	isItsMaster := f.passed.isComing || slices.ContainsFunc(owner.Revisions, f.isMasterOf)
+	return isUnmet && isItsMaster
 }
 
 // givesOtherKeys reports whether the import would change a title's keys, if it took a row with that id.
