@@ -34,7 +34,7 @@ The worker reads the titles' sources itself, so it needs the members' mounts and
 	flags.StringArrayVar(&cfg.Join, "join", nil, "`URL` of any member; repeat it in case that one is down")
 	flags.StringVar(&cfg.Token, "token", "", "a worker's token; prefer WICK_TOKEN, which other users can't see")
 	flags.IntVar(&cfg.Slots, "slots", 0, "encodes to run at once (default one a core)")
-	flags.StringVar(&cfg.Dir, "data", "", "`DIR` for a small cache, which may be deleted at any time (default none)")
+	flags.StringVar(&cfg.Dir, "data", "", "`DIR` for a small cache and a list of its work, which may be deleted at any time (default none)")
 	flags.StringVar(&listen, "listen", "", "`HOST:PORT` for /metrics and /readyz (default none)")
 	shared.add(flags)
 	requireFlags(cmd, "join")
@@ -63,6 +63,7 @@ The worker reads the titles' sources itself, so it needs the members' mounts and
 			return err
 		}
 		if cfg.Dir != "" {
+			cfg.Notebook = filepath.Join(cfg.Dir, "encoded-tracks")
 			cfg.Dir = filepath.Join(cfg.Dir, "sums")
 			if err := os.MkdirAll(cfg.Dir, 0o700); err != nil {
 				return fmt.Errorf("--data: %w", err)

@@ -47,7 +47,7 @@ func TestTheTracksFromBeforeARestartAreHandedInOnce(t *testing.T) {
 }
 
 func TestAWorkerThatRestartsStillKnowsItsTracks(t *testing.T) {
-	ofWorker := Config{CheckFirst: true}
+	ofWorker := Config{CheckFirst: true} // with no folder
 	New(ofWorker).Touched("a")
 	known.Bug(t, "does not contain", func(t require.TestingT) { require.Contains(t, New(ofWorker).tracks, media.TitleID("a")) })
 }

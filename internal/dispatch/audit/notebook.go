@@ -1,7 +1,7 @@
 package audit
 
-// A machine may have been faulty long before it is found out, and may have restarted since. So a member keeps the
-// names of its tracks in a file, one a line, until it has handed them in.
+// A machine may have been faulty long before it is found out, and may have restarted since. So a node keeps the
+// names of its tracks in its folder, if it has one, until it has handed them in. The file has one a line.
 
 import (
 	"context"

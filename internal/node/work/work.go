@@ -36,6 +36,7 @@ type Config struct {
 	Slots        int
 	EncodeMemory int64  // bytes that encodes may hold; zero picks a share of the memory
 	Dir          string // if set, a folder in which to cache the hashes of sources' blocks
+	Notebook     string // see audit.Config
 
 	StandInChild []string // the argv that runs standin.Child
 	Encoders     []string // builds of wick-encoder; empty means the one beside wick
@@ -93,7 +94,7 @@ func (s *session) run(ctx context.Context, monitor *monitor) error {
 	}, s.StandInChild, ffmpeg.Config{Paths: s.FFmpeg, NoDefault: true})
 	defer encoder.Close()
 
-	auditor := audit.New(audit.Config{Members: s.members, CheckFirst: true, Log: s.Log})
+	auditor := audit.New(audit.Config{Members: s.members, CheckFirst: true, Notebook: s.Notebook, Log: s.Log})
 	if s.auditor != nil {
 		auditor.Inherit(s.auditor)
 	}
