@@ -51,6 +51,7 @@ var names = []struct {
 	{6, []func(io.Writer) error{video.QuickTest}},
 	{7, nil},
 	{8, nil},
+	{9, nil},
 }
 
 // Builds names this program with the libraries that it has loaded, once for each row of names:

@@ -94,7 +94,9 @@ func TestSixMonoLanguagesAreNotMixed(t *testing.T) {
 	t.Parallel()
 	e := newEncoder(t)
 	const apart = "B..... .B.... ..B... ...B.. ....B. .....B"
-	assertTracks(t, e, probe(t, e, titled(t, 1, "Language A|Language B|Language C|Language D|Language E|Language F")), apart)
+	for _, word := range []string{"Language ", "Audio Language "} {
+		assertTracks(t, e, probe(t, e, titled(t, 1, strings.ReplaceAll("*A|*B|*C|*D|*E|*F", "*", word))), apart)
+	}
 }
 
 func TestThreeStereoLanguagesAreNotMixedThoughTheSecondIsLopsided(t *testing.T) {

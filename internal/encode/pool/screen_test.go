@@ -11,7 +11,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wick-cluster/wick/internal/encode/engine/cue"
-	"github.com/wick-cluster/wick/internal/known"
 )
 
 // sccCodes has the names that sccLine knows. The last three move to a column of the lowest row.
@@ -53,7 +52,8 @@ func TestCaptionsEndAsATelevisionShowsThem(t *testing.T) {
 		"roll return at0 The_cat_sat at0 Go":               "Go",
 		"load at0 Yep back s. at20 No. flip":               "Yes. No.",
 		"load at0 { Sigh } flip":                           "{Sigh}",
-		"load at0 Hello at0 tab Go flip":                   "Go",
+		"load at0 Hello at0 tab Go flip":                   "HeGoo",
+		"load at0 Hello load at0 tab Go flip":              "Go",
 		"load at0 Told_ at4 italics never flip":            "Told <i>never</i>",
 		"load above Advert flip roll at0 News":             "News",
 		"roll above One roll at0 Two":                      "One\nTwo",
@@ -111,9 +111,10 @@ func TestARowThatAFlipBringsBackIsInEachSegment(t *testing.T) {
 	l.send(0, 2, load, above, "One", flip)
 	l.send(0, 75, load, bottom, "Two", flip)
 	l.send(0, 175, load, bottom, "Three", flip)
-	last := cues(t, e, probe(t, e, muxed(t, "a.mp4", h264+"-g 12", l.captioned(t, 500))), 0)[4]
-	assert.Contains(t, last, "Three")
-	known.Bug(t, "does not contain", func(t require.TestingT) { assert.Contains(t, last, "One\nThree") })
+	segments := cues(t, e, probe(t, e, muxed(t, "a.mp4", h264+"-g 12", l.captioned(t, 500))), 0)
+	for _, segment := range segments[1:] {
+		assert.Contains(t, segment, "One\nThree")
+	}
 }
 
 func TestACaptionSurvivesACorrectionOrAMove(t *testing.T) {
@@ -123,10 +124,14 @@ func TestACaptionSurvivesACorrectionOrAMove(t *testing.T) {
 	for sent, want := range map[string]string{
 		"load at0 The_cat_sat at4 r flip":      "The rat sat",
 		"roll return at0 One return above Two": "One\nTwo",
+		"roll return at0 One above return Two": "One\nTwo",
+		"roll return above One at0 return Two": "One\nTwo",
+		"roll return at0 The_cat_sat at4 r":    "The rat sat",
+		"load at0 the_cat_sat at0 T flip":      "The cat sat",
 	} {
 		plan, _, err := e.ProbeTracks(t.Context(), film, written(t, "a.scc", []byte(sccHeader+"00:00:01;00"+sccLine(sent))))
 		require.NoError(t, err, sent)
-		shown := cues(t, e, &plan, 0)[1]
-		known.Bug(t, "does not contain", func(t require.TestingT) { assert.Contains(t, shown, want, sent) })
+		_, shown, _ := strings.Cut(cues(t, e, &plan, 0)[1], "\n")
+		assert.Equal(t, want, strings.TrimSpace(shown), sent)
 	}
 }

@@ -86,7 +86,7 @@ type sidecarTrack struct {
 	language  string
 	forced    bool
 	shifted   bool // its times do not count from the whole master's start
-	farOff    bool // their start is so far from it that it may be a guess
+	guessed   bool // their start may be a guess
 	rules     recipe.Rules
 }
 
@@ -96,7 +96,7 @@ func (t sidecarTrack) shiftsAlike(other sidecarTrack) bool {
 		return true
 	}
 	// Earlier recipes guessed no start for a forced file, though they followed one that was stated.
-	mayLackGuess := t.rules.Cues < recipe.WholeCues && t.forced && !t.shifted && other.farOff
+	mayLackGuess := t.rules.Cues < recipe.WholeCues && t.forced && !t.shifted && other.guessed
 	return t.rules.Cues >= recipe.ComposedCues && t.Sum == other.Sum && !mayLackGuess
 }
 
@@ -113,8 +113,8 @@ func sidecarsOf(plan *media.Plan) (tracks []sidecarTrack) {
 		if listed.File == 0 && r.FromSidecar(&listed) {
 			text := &r.Subtitles[listed.InRecipe().Number()]
 			shift := text.Offset - r.Master.Skipped
-			farOff := shift >= recipe.Opening(recipe.MasterLength(plan))
-			tracks = append(tracks, sidecarTrack{text, listed.Rendition, listed.Language, listed.Forced, shift != 0, farOff, r.Rules()})
+			guessed := !text.Stated && shift >= recipe.Opening(recipe.MasterLength(plan))
+			tracks = append(tracks, sidecarTrack{text, listed.Rendition, listed.Language, listed.Forced, shift != 0, guessed, r.Rules()})
 		}
 	}
 	return tracks

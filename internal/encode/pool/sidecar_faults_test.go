@@ -20,7 +20,6 @@ import (
 	"github.com/wick-cluster/wick/internal/encode/recipe"
 	"github.com/wick-cluster/wick/internal/encode/source"
 	"github.com/wick-cluster/wick/internal/encode/videotest"
-	"github.com/wick-cluster/wick/internal/known"
 	"github.com/wick-cluster/wick/internal/media"
 )
 
@@ -159,6 +158,5 @@ func TestAStartThatAnOldTitlesForcedFileGainsIsNoticed(t *testing.T) {
 
 func TestAStartOfAnHourThatAnOldTitlesForcedFileGainsIsNoticed(t *testing.T) {
 	t.Parallel()
-	err := checkAfterStating(t, "01:00:00:00")
-	known.Bug(t, "An error is expected", func(t require.TestingT) { assert.Error(t, err) })
+	assert.ErrorContains(t, checkAfterStating(t, "01:00:00:00"), "another start")
 }

@@ -22,6 +22,7 @@ var rules = [Version + 1]Rules{
 	6: {Decoding: Wary, Scaler: OwnScaler, Cues: ComposedCues, Ending: Flush, Declared: true},
 	7: {Decoding: Wary, Scaler: OwnScaler, Cues: WholeCues, Ending: Flush, Declared: true, KeepsMatrices: true},
 	8: {Decoding: Wary, Scaler: OwnScaler, Cues: PaintedCues, Ending: Flush, Declared: true, KeepsMatrices: true},
+	9: {Decoding: Wary, Scaler: OwnScaler, Cues: CorrectedCues, Ending: Flush, Declared: true, KeepsMatrices: true},
 }
 
 // Rules gives those of the recipe's version.
@@ -64,6 +65,9 @@ const (
 	// PaintedCues is as WholeCues, but draws captions itself, with their backspaces and all of a painted row. It
 	// reads SAMI's <SYNC Start=5000/>.
 	PaintedCues
+	// CorrectedCues is as PaintedCues, but captions may correct letters and move a roll-up, and every segment has the
+	// rows that a flip brings back.
+	CorrectedCues
 )
 
 // Ending says how long the last frame of audio lasts.

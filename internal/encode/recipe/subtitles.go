@@ -34,6 +34,8 @@ type Subtitles struct {
 	Trimmed bool `cbor:"10,keyasint,omitempty"`
 	// Offset is the time in a sidecar at which the title starts.
 	Offset time.Duration `cbor:"11,keyasint,omitempty"`
+	// Stated says that the sidecar or its source gives that time, so it is no guess. Recipes up to 8 lack it.
+	Stated bool `cbor:"90,keyasint,omitempty"`
 	// Width and Height are the source's, for TTML that places its text by pixels.
 	Width  int `cbor:"40,keyasint,omitempty"`
 	Height int `cbor:"41,keyasint,omitempty"`

@@ -291,9 +291,9 @@ func namesChannel(word string) bool {
 	return places.MatchString(word)
 }
 
-// countedLanguage begins a title such as "Language B", whose letter or number counts languages. That of
-// "Original Language 2" counts channels.
-var countedLanguage = regexp.MustCompile(`(?i)^(?:language|lang|interpreter|translation)[ ._-](?:([a-z])|(\d\d?))(?:$|[ _-])`)
+// countedLanguage begins a title such as "Language B" or "Audio Language B", whose letter or number counts
+// languages. That of "Original Language 2" counts channels.
+var countedLanguage = regexp.MustCompile(`(?i)^(?:(?:audio|sound)[ ._-])?(?:language|lang|interpreter|translation)[ ._-](?:([a-z])|(\d\d?))(?:$|[ _-])`)
 
 // countLanguages gives each stream that letter or number. But any name's channels may be numbered, so no number
 // counts in a file whose numbered channels may hold a surround mix.

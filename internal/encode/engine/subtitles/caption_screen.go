@@ -12,7 +12,7 @@ import (
 // recipe.PaintedCues on, wick keeps the screen itself, as a television does: a grid of cells, and a cursor.
 //
 // But many files never erase a row before they load or roll another caption into it. So unless it is painted, a
-// phrase that runs into older text replaces that whole row.
+// phrase that runs into an older caption replaces that whole row. caption_edits.go has what recipe.CorrectedCues adds.
 
 // A television has 32 columns, but files that were converted from subtitles have longer rows.
 const screenRows, screenColumns = 15, 64
@@ -21,6 +21,9 @@ const screenRows, screenColumns = 15, 64
 type cell struct {
 	letter             rune
 	italic, underlined bool
+	// These two are zero if it was painted, or if the screen does not correct.
+	mayReturn bool  // it was loaded, and no flip has yet brought it back beside a later caption
+	begun     int32 // the pair that began its caption
 }
 
 type memory [screenRows][screenColumns]cell
@@ -34,9 +37,16 @@ type captionScreen struct {
 	pen           cell                   // the style of the next letter
 	phrase        struct{ from, to int } // the columns that have been written since the cursor was set
 	last          [2]byte                // the pair before, since a code that follows itself is only a repeat
+
+	corrects bool // it follows recipe.CorrectedCues
+	base     int  // the lowest row of a roll-up
+	// The pairs are counted from 1. These are the latest, and the last that began a caption: a flip or a mode's command.
+	heard, begun int32
 }
 
-func newCaptionScreen() *captionScreen { return &captionScreen{mode: load, row: screenRows - 1} }
+func newCaptionScreen(corrects bool) *captionScreen {
+	return &captionScreen{mode: load, row: screenRows - 1, base: screenRows - 1, corrects: corrects}
+}
 
 // The letters that differ from ASCII, and those that follow a first byte of 0x11, 0x12 and 0x13.
 var (
@@ -52,6 +62,7 @@ func (s *captionScreen) send(hi, lo byte) (event string, changed bool) {
 	p, isText := pair{hi: hi, lo: lo}, hi >= 0x20
 	isRepeat := !isText && s.last == [2]byte{hi, lo}
 	s.last = [2]byte{hi, lo}
+	s.heard++
 	before := s.shown
 	switch {
 	case isRepeat:
@@ -89,6 +100,9 @@ func (s *captionScreen) place(p pair) {
 	}
 	s.row = row - 1
 	s.beginPhrase(p.columns())
+	if s.corrects && rolls(s.mode) {
+		s.placeWindow()
+	}
 	s.pen = cell{italic: p.lo&0x1e == italics, underlined: p.lo&1 != 0}
 }
 
@@ -100,9 +114,9 @@ func (s *captionScreen) obey(p pair) {
 	switch p.command() {
 	case p.mode():
 		if rolls(p.mode()) && !rolls(s.mode) {
-			s.shown = memory{}
+			s.beginRollUp()
 		}
-		s.mode = p.mode()
+		s.mode, s.begun = p.mode(), s.heard
 	case backspace:
 		if s.column > 0 {
 			s.column--
@@ -117,9 +131,20 @@ func (s *captionScreen) obey(p pair) {
 	case carriageReturn:
 		s.roll()
 	case flip:
+		if s.corrects {
+			s.dropLeftovers()
+		}
 		s.shown, s.hidden = s.hidden, s.shown
 		clear(s.isLoaded[:])
 		s.beginPhrase(0)
+		s.begun = s.heard
+	}
+}
+
+func (s *captionScreen) beginRollUp() {
+	s.shown, s.base = memory{}, s.row
+	if s.corrects {
+		s.hidden = memory{}
 	}
 }
 
@@ -130,6 +155,9 @@ func (s *captionScreen) roll() {
 	kept := 1
 	if rolls(s.mode) {
 		kept += int(s.mode - rollUp2)
+	}
+	if s.corrects && rolls(s.mode) {
+		s.moveWindow()
 	}
 	top := max(0, s.row-kept)
 	var rolled memory
@@ -177,7 +205,7 @@ func (s *captionScreen) write(letter rune) {
 	}
 	row := s.cursorRow()
 	isStale := s.mode == load && !s.isLoaded[s.row]
-	replaces := s.mode != paint && s.column >= s.phrase.to && row[s.column].letter > ' '
+	replaces := s.mode != paint && s.column >= s.phrase.to && row[s.column].letter > ' ' && !s.isCorrecting()
 	if isStale {
 		clear(row)
 	} else if replaces {
@@ -186,8 +214,9 @@ func (s *captionScreen) write(letter rune) {
 	}
 	row[s.column] = cell{}
 	if letter != 0 {
-		row[s.column] = cell{letter, s.pen.italic, s.pen.underlined}
+		row[s.column] = s.cellOf(letter)
 	}
+	s.base = s.row
 	s.isLoaded[s.row] = s.isLoaded[s.row] || s.mode == load
 	s.column++
 	s.phrase.to = max(s.phrase.to, s.column)

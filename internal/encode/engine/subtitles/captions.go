@@ -65,7 +65,12 @@ type captions struct {
 	others       bool // there are captions of another kind
 	whole        bool // it follows recipe.WholeCues
 	ownScreen    bool // and recipe.PaintedCues
+	corrects     bool // and recipe.CorrectedCues
 	modes        []recipe.CaptionMode
+}
+
+func captionsUnder(rule recipe.Cues) *captions {
+	return &captions{whole: rule >= recipe.WholeCues, ownScreen: rule >= recipe.PaintedCues, corrects: rule >= recipe.CorrectedCues}
 }
 
 func (d *captions) add(p *libav.Packet, place int64) {
@@ -200,8 +205,11 @@ func (d *captions) cues(part string, _ bool, take func(found)) error {
 		pairs = d.keepMeantSigns(pairs)
 	}
 	mode, draw := d.firstMode(pairs), drawWithFFmpeg
+	if d.corrects && mode == load {
+		pairs = fromFirstCaption(pairs)
+	}
 	if d.ownScreen {
-		draw = drawOnOwnScreen
+		draw = d.drawOnOwnScreen
 	} else if d.whole {
 		pairs = shareRows(pairs, mode)
 	}
@@ -229,12 +237,30 @@ func (d *captions) cues(part string, _ bool, take func(found)) error {
 	return err
 }
 
-func drawOnOwnScreen(pairs []pair, mode byte) ([]screen, error) {
-	screens := screensOf(pairs, mode, newCaptionScreen().send)
+// fromFirstCaption drops the end of a caption whose beginning a decoder has missed. It would pass for a loaded one,
+// which a later flip could show. Before a flip it was indeed loaded, so only a row with no place is dropped.
+func fromFirstCaption(pairs []pair) []pair {
+	first := slices.IndexFunc(pairs, func(p pair) bool { return p.mode() != 0 || p.command() == flip })
+	if first > 0 && pairs[first].command() == flip {
+		first = slices.IndexFunc(pairs, func(p pair) bool { return p.isPreamble() || p.command() == flip })
+	}
+	return pairs[max(0, first):]
+}
+
+func (d *captions) drawOnOwnScreen(pairs []pair, mode byte) ([]screen, error) {
+	television := newCaptionScreen(d.corrects)
+	var ages []int // of what shows after each pair
+	screens := screensOf(pairs, mode, func(hi, lo byte) (string, bool) {
+		event, changed := television.send(hi, lo)
+		ages = append(ages, television.age())
+		return event, changed
+	})
+	ages = ages[len(ages)-len(pairs):] // screensOf begins with pairs of its own
 	// Painting adds to whatever shows, so a painted screen also needs the pairs that drew the one before it.
 	var before screen
 	for i := range screens {
 		s, isKept := &screens[i], before.Payload != ""
+		s.needs = min(s.needs, s.last-min(ages[s.last], s.last, mostPairs))
 		for _, p := range pairs[before.last : s.last+1] {
 			mode = cmp.Or(p.mode(), mode)
 			isKept = isKept && p.command() != erase

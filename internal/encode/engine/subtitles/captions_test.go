@@ -23,7 +23,7 @@ func FuzzCaptionsArePlainAndFollowEachOther(f *testing.F) {
 		for ; len(codes) >= 2; codes = codes[2:] {
 			text = fmt.Appendf(text, " %x", codes[:2])
 		}
-		tracks, err := scenarist(string(text), cue.Film{FrameRate: television}, recipe.PaintedCues)
+		tracks, err := scenarist(string(text), cue.Film{FrameRate: television}, recipe.CorrectedCues)
 		require.NoError(t, err)
 		for _, track := range tracks {
 			for i, c := range track.Cues {

@@ -63,7 +63,8 @@ type decoder interface {
 func newDecoder(c *recipe.Container, track *recipe.Subtitles, rule recipe.Cues, s libav.Stream) decoder {
 	switch track.Format {
 	case closedCaptions, inVideo:
-		d := &captions{inVideo: track.Format == inVideo, whole: rule >= recipe.WholeCues, ownScreen: rule >= recipe.PaintedCues, modes: track.Modes}
+		d := captionsUnder(rule)
+		d.inVideo, d.modes = track.Format == inVideo, track.Modes
 		if rule >= recipe.ComposedCues {
 			d.repeatWithin = repeatWindow(track.FrameRate)
 			d.counted = c.Counted

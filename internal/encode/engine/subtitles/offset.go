@@ -15,7 +15,8 @@ import (
 
 // offsetOf finds the time in a file at which the title starts. That is the source's timecode, the file's own start of
 // the programme, or the hour or ten at which masters start, if more of the cues then fall within the film. A note says so.
-func offsetOf(t cue.Track, film Film, forced bool) (offset time.Duration, note []string) {
+// Only the last is a guess, and not stated.
+func offsetOf(t cue.Track, film Film, forced bool) (offset time.Duration, isStated bool, note []string) {
 	shown := func(from time.Duration) (count int) {
 		for _, c := range t.Cues {
 			if min(c.End, from+film.Length) > max(c.Start, from) {
@@ -40,21 +41,21 @@ func offsetOf(t cue.Track, film Film, forced bool) (offset time.Duration, note [
 			!slices.ContainsFunc(t.Cues, func(c cue.Cue) bool { return c.End > time.Second/2 && c.End < stated })
 	}
 	if known && stated > 0 && fits {
-		return stated, []string{"is taken to count from the source's timecode, " + film.Timecode}
+		return stated, true, []string{"is taken to count from the source's timecode, " + film.Timecode}
 	}
 	if t.Origin > 0 && shown(t.Origin) > 0 && shown(t.Origin) >= shown(0) {
-		return t.Origin, []string{fmt.Sprintf("is taken to count from the start of the programme that it gives, at %s", t.Origin)}
+		return t.Origin, true, []string{fmt.Sprintf("is taken to count from the start of the programme that it gives, at %s", t.Origin)}
 	}
 	// A film's only signs may well come after its first hour, so they can fit either way.
 	if others := film.othersOffset; forced && late && others >= recipe.Opening(film.Length) && shown(others) >= max(1, shown(0)) {
-		return others, []string{fmt.Sprintf("is taken to count from %s, as another file beside it does", others)}
+		return others, false, []string{fmt.Sprintf("is taken to count from %s, as another file beside it does", others)}
 	}
 	if late {
 		for _, hours := range []int{1, 10} {
 			if usual := timeOf(cue.Timecode{Seconds: 3600 * hours}); shown(usual) > shown(0) {
-				return usual, []string{fmt.Sprintf("is taken to count from a timecode of %02d:00:00:00", hours)}
+				return usual, false, []string{fmt.Sprintf("is taken to count from a timecode of %02d:00:00:00", hours)}
 			}
 		}
 	}
-	return 0, nil
+	return 0, false, nil
 }

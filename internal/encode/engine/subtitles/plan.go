@@ -212,14 +212,15 @@ func beside(s recipe.Sidecar, film Film, rule recipe.Cues) (candidates []candida
 	}
 	hasSeveral := len(tracks) > 1 && tracks[1].Part != cue.ForcedPart
 	var offset time.Duration
+	var isStated bool
 	for _, t := range tracks {
 		var note []string
 		if t.Part != cue.ForcedPart { // which keeps the offset of the whole track before it
-			offset, note = offsetOf(t, film, named.Forced)
+			offset, isStated, note = offsetOf(t, film, named.Forced)
 		}
 		cues := shifted(t.Cues, offset)
 		c := candidate{mention: mention, recipe: file, sum: sum(cues), flaws: slices.Concat(t.Notes, note, crowded(cues))}
-		c.recipe.Sum, c.recipe.Part, c.recipe.Offset = sum(t.Cues), t.Part, offset
+		c.recipe.Sum, c.recipe.Part, c.recipe.Offset, c.recipe.Stated = sum(t.Cues), t.Part, offset, isStated
 		if len(t.Unread) > 0 {
 			fault := fmt.Sprintf("the times on line %d are not like %s", t.Unread[0], cmp.Or(t.TimesLike, "00:01:02,500 --> 00:01:04,000"))
 			c.flaws = append(c.flaws, fmt.Sprintf("lacks %d of its cues: %s", len(t.Unread), fault))

@@ -42,7 +42,7 @@ func scenarist(text string, film cue.Film, rule recipe.Cues) ([]cue.Track, error
 		}
 	}
 	rate := television
-	d := &captions{whole: rule >= recipe.WholeCues, ownScreen: rule >= recipe.PaintedCues}
+	d := captionsUnder(rule)
 	var notes []string
 	if rule >= recipe.ComposedCues {
 		rate = sccRate(lines, film.FrameRate)
