@@ -34,6 +34,10 @@ type Audio struct {
 	Dolby *Dolby `cbor:"6,keyasint,omitempty"`
 	// Copied is set if the one feed's own frames of AAC are served. They are these of the title's.
 	Copied *FrameRange `cbor:"7,keyasint,omitempty"`
+	// Language and Role are what a dub's file says of the track, whatever an operator calls it. A corrected file's
+	// tracks are known by them. Recipes up to 8 lack them.
+	Language string     `cbor:"90,keyasint,omitempty"`
+	Role     media.Role `cbor:"91,keyasint,omitempty"`
 }
 
 // IsWholeProgramme reports whether one of a plan's tracks is audio that is fit to play unasked.

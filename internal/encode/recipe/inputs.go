@@ -48,7 +48,8 @@ func (r *Recipe) only(track media.Rendition) *Recipe {
 	own.Rungs, own.Scenes, own.SoftenedRungs, own.AudioTracks, own.Subtitles = nil, nil, nil, nil, nil
 	switch track.Kind() {
 	case media.Audio:
-		own.AudioTracks = r.AudioTracks[n : n+1]
+		own.AudioTracks = []Audio{r.AudioTracks[n]}
+		own.AudioTracks[0].Language, own.AudioTracks[0].Role = "", media.Main
 	case media.Subtitles:
 		own.Subtitles = r.Subtitles[n : n+1]
 	case media.Video:

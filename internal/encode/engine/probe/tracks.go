@@ -110,6 +110,9 @@ func planAudio(source demux.Source, addition *wire.Addition, plan *media.Plan, r
 	}
 	tracks, audioNotes, err := finishAudio(scan, plan, r, labelled(tracks, audioTracks, addition.File.Remark))
 	plan.Listed = tracks
+	for n, t := range tracks {
+		r.AudioTracks[n].Language, r.AudioTracks[n].Role = t.Language, t.Role
+	}
 	return append(notes, audioNotes...), err
 }
 

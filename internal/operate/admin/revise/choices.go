@@ -129,7 +129,11 @@ func (r *replacement) successor(old entry) int {
 		return isItsFile || r.makesTheSame(old, e)
 	}
 	byContent, byOrigin := slices.IndexFunc(r.found.tracks, hasItsContent), -1
-	if r.sameMaster || !r.was.isInMaster(old) {
+	if dub, isCorrected := r.onDisk.otherDubAt(r.was, old); isCorrected {
+		if heir, ok := r.was.correct(old, r.onDisk, dub).heirs[old.Rendition]; ok {
+			byOrigin = r.found.find(heir)
+		}
+	} else if r.sameMaster || !r.was.isInMaster(old) {
 		byOrigin = slices.IndexFunc(r.found.tracks, func(e entry) bool { return r.found.origin(e) == origin })
 	}
 	if byOrigin < 0 {

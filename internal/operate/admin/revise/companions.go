@@ -49,6 +49,9 @@ func (c companion) part() string {
 	return part
 }
 
+// file is its path, with no part.
+func (c companion) file() string { return strings.TrimSuffix(c.path, "#"+c.part()) }
+
 // audioPart names one of a file's audio tracks. Its number leaves out passed AC-3, which comes and goes with the options.
 func audioPart(r *recipe.Recipe, n int) string {
 	number := n
@@ -148,11 +151,22 @@ func Wanted(old *media.Title, probed media.Plan) media.Plan {
 	found.base.Unwanted = was.unwanted()
 	found.leaveOut(func(e entry) bool {
 		own := found.companion(e)
+		oldDub, isCorrected := was.otherDubAt(found, e)
+		isImported := was.foundAt(own.path)
+		if isCorrected {
+			isImported = !oldDub.isAdded()
+		}
 		switch {
-		case own == companion{}, was.foundAt(own.path):
+		case own == companion{}:
 			return false
-		case slices.ContainsFunc(added, func(c companion) bool { return c.content == own.content }):
+		case !isImported && slices.ContainsFunc(added, func(c companion) bool { return c.content == own.content }):
 			return true
+		case isCorrected:
+			c := was.correct(oldDub, found, e)
+			found.base.Unwanted = withItems(found.base.Unwanted, c.unwanted)
+			return slices.Contains(c.out, e.Rendition)
+		case isImported:
+			return false
 		case slices.ContainsFunc(added, func(c companion) bool { return c.path == own.path }):
 			return false // see corrects
 		}
@@ -161,22 +175,52 @@ func Wanted(old *media.Title, probed media.Plan) media.Plan {
 	return found.plan()
 }
 
+func withItems(unwanted, more []string) []string {
+	for _, item := range more {
+		if !slices.Contains(unwanted, item) {
+			unwanted = append(slices.Clip(unwanted), item)
+		}
+	}
+	return unwanted
+}
+
 // wasRemoved goes by content only if no file is left at the removed track's path, since two dubs may be alike.
+//
+// A dub's numbers hold only for the content that they were noted with. If none of the removals at its path has its
+// content, then nothing tells which of its tracks they meant, and all stay out.
 func (l *list) wasRemoved(e entry, unwanted []string) bool {
 	own := l.companion(e)
+	digest, _, _ := strings.Cut(own.content, "#")
+	isNumbered := slices.ContainsFunc(unwanted, func(item string) bool {
+		c := companionIn(item)
+		return c.file() == own.file() && strings.HasPrefix(c.content, digest+"#")
+	})
 	return slices.ContainsFunc(unwanted, func(item string) bool {
-		path, content, hasContent := strings.Cut(item, beforeContent)
-		if !hasContent {
+		if !strings.Contains(item, beforeContent) {
 			return item == l.oldUnwanted(e)
 		}
-		renamed := content == own.content && !l.foundAt(path)
-		return path == own.path || renamed
+		removed := companionIn(item)
+		switch {
+		case removed.content == own.content && !l.foundAt(removed.path): // it was renamed
+			return true
+		case !e.isDub():
+			return removed.path == own.path
+		case isNumbered:
+			return removed == own
+		}
+		return removed.file() == own.file()
 	})
+}
+
+func companionIn(item string) companion {
+	path, content, _ := strings.Cut(item, beforeContent)
+	return companion{path, content}
 }
 
 // corrects reports whether a probe found other content in the file that a track was added from, and its own nowhere.
 // The new track then takes the old one's place, which could no longer be made.
 func (l *list) corrects(added companion) bool {
 	hasMoved := slices.ContainsFunc(l.tracks, func(e entry) bool { return l.companion(e).content == added.content })
-	return l.foundAt(added.path) && !hasMoved
+	isAtItsPath := func(e entry) bool { return !e.isAdded() && l.companion(e).file() == added.file() }
+	return slices.ContainsFunc(l.tracks, isAtItsPath) && !hasMoved
 }

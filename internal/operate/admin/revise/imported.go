@@ -3,7 +3,6 @@ package revise
 import (
 	"path"
 	"slices"
-	"strings"
 
 	"github.com/wick-cluster/wick/internal/encode/recipe"
 	"github.com/wick-cluster/wick/internal/encode/source"
@@ -67,38 +66,63 @@ func supersede(plan *media.Plan, old []entry, added []media.Rendition) (media.Pl
 	if len(old) == 0 {
 		return l.plan(), added
 	}
-	companionOf := func(r media.Rendition) companion { return l.companion(l.tracks[l.find(r)]) }
 	l.base.Unwanted = l.unwanted()
-	first := l.companion(old[0])
-	kept := slices.DeleteFunc(slices.Clone(added), func(r media.Rendition) bool {
-		inOldFile := strings.TrimSuffix(first.path, first.part()) + companionOf(r).part() + beforeContent
-		isListed := slices.ContainsFunc(old, func(e entry) bool { return l.companion(e).part() == companionOf(r).part() })
-		return !isListed && slices.ContainsFunc(l.base.Unwanted, func(item string) bool { return strings.HasPrefix(item, inOldFile) })
-	})
-	if len(kept) == 0 {
-		kept = added
+	oldTrack, newTrack := l.tracks[l.find(old[0].Rendition)], l.tracks[l.find(added[0])]
+	var c correction
+	if oldTrack.isDub() && newTrack.isDub() {
+		c = l.correct(oldTrack, l, newTrack)
+	} else {
+		c = l.correctSubtitles(old, added)
 	}
-	for i, e := range old {
-		was, heir := l.companion(e), i
-		if len(old) != len(kept) {
-			heir = slices.IndexFunc(kept, func(r media.Rendition) bool {
-				return companionOf(r).content == was.content
-			})
+	if len(c.out) == len(added) { // the operator has asked for something
+		c.out, c.unwanted = nil, nil
+	}
+	l.base.Unwanted = withItems(l.base.Unwanted, c.unwanted)
+	for _, e := range old {
+		was := l.companion(e)
+		if was.file() != l.companion(newTrack).file() { // the new file's removal would not keep this one out
+			l.base.Unwanted = append(l.base.Unwanted, was.asUnwanted())
 		}
-		if heir < 0 {
+		heir, ok := c.heirs[e.Rendition]
+		if !ok {
 			continue
 		}
-		labelsOf(e.Track).putOn(&l.tracks[l.find(kept[heir])].Track)
-		if companionOf(kept[heir]).path != was.path { // the heir's removal would not keep this file out
-			l.base.Unwanted = append(l.base.Unwanted, was.asUnwanted())
+		from, to, _ := l.mixOf(heir) // it is listed, and is no video
+		for i := from; i < to; i++ {
+			inherit(&l.tracks[i].Track, e.Track)
 		}
 	}
 	l.tracks = slices.DeleteFunc(l.tracks, func(listed entry) bool {
-		if slices.Contains(added, listed.Rendition) {
-			return !slices.Contains(kept, listed.Rendition)
-		}
-		return slices.ContainsFunc(old, func(e entry) bool { return e.Rendition == listed.Rendition })
+		isOld := slices.ContainsFunc(old, func(e entry) bool { return e.Rendition == listed.Rendition })
+		return isOld || slices.Contains(c.out, listed.Rendition)
 	})
 	l.replaceLostDefault(plan)
-	return l.plan(), kept
+	return l.plan(), slices.DeleteFunc(slices.Clone(added), func(r media.Rendition) bool { return slices.Contains(c.out, r) })
+}
+
+// inherit gives a track the labels of the one that it replaces, unless only its own file knows the language.
+func inherit(heir *media.Track, old media.Track) {
+	if old.Labelled || old.Language != "" || heir.Language == "" {
+		labelsOf(old).putOn(heir)
+	}
+	heir.Default = old.Default
+}
+
+// correctSubtitles knows a file's tracks by their parts, which are names such as a class of SAMI.
+func (l *list) correctSubtitles(old []entry, added []media.Rendition) correction {
+	c := correction{heirs: map[media.Rendition]media.Rendition{}}
+	oldFile := l.companion(old[0]).file()
+	for _, r := range added {
+		part := l.companion(l.tracks[l.find(r)]).part()
+		at := slices.IndexFunc(old, func(e entry) bool { return l.companion(e).part() == part })
+		if len(old) == 1 && len(added) == 1 {
+			at = 0
+		}
+		if at >= 0 {
+			c.heirs[old[at].Rendition] = r
+		} else if slices.ContainsFunc(l.base.Unwanted, func(item string) bool { return companionIn(item).path == oldFile+"#"+part }) {
+			c.out = append(c.out, r)
+		}
+	}
+	return c
 }
