@@ -6,4 +6,4 @@
 - **Fix:** No guess lies within the film's opening, so only a later start is excused.
 - **Test:** `TestAStartThatAnOldTitlesForcedFileGainsIsNoticed`.
 - **Cost:** None.
-- **What is left:** A plan does not say whether a later start was stated or guessed (`TestAStartOfAnHourThatAnOldTitlesForcedFileGainsIsNoticed`).
+- **A later start:** A plan did not say whether that was stated or guessed, so a stated start of an hour was still excused. Recipe 9 records it (`TestAStartOfAnHourThatAnOldTitlesForcedFileGainsIsNoticed`).

@@ -5,5 +5,6 @@
 - **Cause:** It kept their names in memory.
 - **Fix:** A member appends them to `encoded-tracks` in its folder, once a second, and removes that once it has handed them in.
 - **Test:** `TestTheTracksFromBeforeARestartAreHandedInOnce`.
-- **Cost:** A sync in each second in which a member begins a new track, and a longer list. A crash can lose the last second's names. A worker has no folder that lasts, so its list still begins at its start (`TestAWorkerThatRestartsStillKnowsItsTracks`).
-- **Tried for workers:** To give a worker with `--data` the same file takes three lines, and worked on real processes. It was left out, since its test failed on busy cores. A worker with no folder would still lose its list.
+- **Cost:** A sync in each second in which a member begins a new track, and a longer list. A crash can lose the last second's names.
+- **Workers:** One with `--data` keeps the same file there (`TestAWorkerWithAFolderListsTheTitlesFromBeforeItsRestart`). The first form of that test failed 4 times in 18 on busy cores, and the fault was the test's. It gave the worker a single start, and only a segment that one node made alone is checked. In 12 such starts the worker began no encode three times, and only one three times. The test now warms a whole title.
+- **What is left:** A worker with no folder has a new id at each start and nothing to read, so its list begins there (`TestAWorkerThatRestartsStillKnowsItsTracks`).

@@ -149,7 +149,7 @@ func TestAWorkerThatMakesWrongBytesIsPutOutOfService(t *testing.T) {
 }
 
 func TestAWorkerWithAFolderListsTheTitlesFromBeforeItsRestart(t *testing.T) {
-	clip := rig.Clip(t, "320x180", 24)
+	clip := rig.Clip(t, "320x180", 12)
 	c := rig.Up(t, rig.Options{Slots: 1, Catalog: fmt.Sprintf("id,source\nearlier,%s\nlater,%[1]s\n", clip)})
 	n, token, folder := c.Nodes[0], c.WorkerToken("evening"), t.TempDir()
 	tampered := videotest.Tamper(t, rig.Encoder(t))
