@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/wick-cluster/wick/internal/encode"
 	"github.com/wick-cluster/wick/internal/encode/child"
@@ -22,14 +23,17 @@ import (
 
 // A small sidecar is parsed for each segment. A large one is parsed once, and the node cuts segments from its
 // cues. That parse is the wait for a slow source: it holds no slot, and only one runs at a time, so large
-// files take one core at most, and delay only each other.
+// files take one core at most, and delay only each other. A file is read before its turn, so a slow store delays
+// only its own.
 
 const (
 	// smallSidecar is parsed within a segment's price.
 	smallSidecar = 256 << 10
 	keptCues     = 96 << 20
-	keptFault    = 30 * time.Second
-	parseLimit   = 2 * time.Minute
+	// waitingText bounds the files that are being read, or that wait for their turn.
+	waitingText = 4 * maxSidecar
+	keptFault   = 30 * time.Second
+	parseLimit  = 2 * time.Minute
 )
 
 // turns lets one caller in at a time.
@@ -47,10 +51,12 @@ func (t turns) enter(ctx context.Context) (leave func(), _ error) {
 // sidecars bounds what large subtitle files take of a node.
 type sidecars struct {
 	imports, parses turns
+	text            *semaphore.Weighted // of waitingText
 
-	mu    sync.Mutex
-	kept  *simplelru.LRU[parsedKey, parsed]
-	bytes int
+	mu      sync.Mutex
+	kept    *simplelru.LRU[parsedKey, parsed]
+	bytes   int
+	loading map[parsedKey]chan struct{} // each is closed once its load ends
 }
 
 type parsedKey struct {
@@ -69,7 +75,7 @@ type parsed struct {
 func (p parsed) size() int { return 1<<10 + cap(p.cues) }
 
 func newSidecars() *sidecars {
-	all := &sidecars{imports: make(turns, 1), parses: make(turns, 1)}
+	all := &sidecars{imports: make(turns, 1), parses: make(turns, 1), text: semaphore.NewWeighted(waitingText), loading: map[parsedKey]chan struct{}{}}
 	all.kept, _ = simplelru.NewLRU(math.MaxInt, func(_ parsedKey, p parsed) { all.bytes -= p.size() }) // only a size below 1 fails
 	return all
 }
@@ -84,7 +90,56 @@ func (all *sidecars) get(key parsedKey) (parsed, bool) {
 	return p, ok
 }
 
-// keep must be called in the turn in which get found nothing.
+// load reads a large file, and then parses it in its turn. Only one load of a key runs at a time.
+func (all *sidecars) load(ctx context.Context, key parsedKey, size int64, read func() (needsParse bool, _ error), parse func() error) error {
+	release, err := all.claim(ctx, key)
+	if err != nil {
+		return err
+	}
+	defer release()
+	size = min(size, maxSidecar)
+	if all.text.Acquire(ctx, size) != nil {
+		return context.Cause(ctx)
+	}
+	defer all.text.Release(size)
+	if needsParse, err := read(); err != nil || !needsParse {
+		return err
+	}
+	leave, err := all.parses.enter(ctx)
+	if err != nil {
+		return err
+	}
+	defer leave()
+	return parse()
+}
+
+// claim waits until no other load of a key runs.
+func (all *sidecars) claim(ctx context.Context, key parsedKey) (release func(), _ error) {
+	for {
+		all.mu.Lock()
+		ended, isLoading := all.loading[key]
+		if !isLoading {
+			ended = make(chan struct{})
+			all.loading[key] = ended
+		}
+		all.mu.Unlock()
+		if !isLoading {
+			return func() {
+				all.mu.Lock()
+				defer all.mu.Unlock()
+				delete(all.loading, key)
+				close(ended)
+			}, nil
+		}
+		select {
+		case <-ended:
+		case <-ctx.Done():
+			return nil, context.Cause(ctx)
+		}
+	}
+}
+
+// keep must be called in the load in which get found nothing.
 func (all *sidecars) keep(key parsedKey, p parsed) {
 	all.mu.Lock()
 	defer all.mu.Unlock()
@@ -160,23 +215,17 @@ func (e *Encoder) cut(group *child.Group, s *source.Source, p encode.Part, job w
 	key := parsedKey{job.Source, text.Version, place, job.Goals[0].Rendition}
 	whole, ok := e.sidecars.get(key)
 	if !ok {
-		err = s.Await(func() error {
-			leave, err := e.sidecars.parses.enter(group.Context())
-			if err != nil {
-				return err
-			}
-			defer leave()
+		readAll := func() (needsParse bool, err error) {
 			whole, ok = e.sidecars.get(key)
-			if ok {
-				return nil
+			if !ok {
+				text, err = read(maxSidecar)
 			}
-			text, err = read(maxSidecar)
-			if err != nil {
-				return err
-			}
+			return !ok, err
+		}
+		parse := func() error {
 			// In a group of its own, nothing can suspend it while others wait for their turn.
 			job.Whole = true
-			err = e.runner.Within(group.Context(), encode.Pace{Width: 1, Priority: media.Playback}, parseLimit, func(own *child.Group) (err error) {
+			err := e.runner.Within(group.Context(), encode.Pace{Width: 1, Priority: media.Playback}, parseLimit, func(own *child.Group) (err error) {
 				result, err = ask(own, text)
 				return err
 			})
@@ -187,7 +236,8 @@ func (e *Encoder) cut(group *child.Group, s *source.Source, p encode.Part, job w
 				e.sidecars.keep(key, parsed{err: err, when: time.Now()})
 			}
 			return err
-		})
+		}
+		err = s.Await(func() error { return e.sidecars.load(group.Context(), key, text.Size, readAll, parse) })
 	}
 	if !ok {
 		return result, err
