@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -148,30 +147,18 @@ func TestAWorkerThatMakesWrongBytesIsPutOutOfService(t *testing.T) {
 	rig.Await(t, "no title is listed", func() bool { return len(suspects()) == 0 })
 }
 
-func TestAWorkerWithAFolderListsTheTitlesFromBeforeItsRestart(t *testing.T) {
-	clip := rig.Clip(t, "320x180", 12)
-	c := rig.Up(t, rig.Options{Slots: 1, Catalog: fmt.Sprintf("id,source\nearlier,%s\nlater,%[1]s\n", clip)})
-	n, token, folder := c.Nodes[0], c.WorkerToken("evening"), t.TempDir()
-	tampered := videotest.Tamper(t, rig.Encoder(t))
-	encode := func(title string) *rig.Worker {
-		w := c.StartWorker(token, n, "--slots", "16", "--encoder", tampered.Path, "--data", folder)
-		n.AwaitWorkers(1)
-		// One start would not do. A member may get it or share it, and only a segment that a node made alone is checked.
-		c.Wick("warm", "--wait", title)
-		return w
-	}
-	first := encode("earlier")
+// Package audit tests that the next start reads this file, and hands its tracks in.
+func TestAWorkerWithAFolderKeepsItsTracksThere(t *testing.T) {
+	const segments = 2000
+	c := rig.Up(t, rig.Options{Slots: 1, Catalog: fmt.Sprintf("id,duration\nfilm,%d\n", 4*segments)})
+	n, folder := c.Nodes[0], t.TempDir()
+	c.StartWorker(c.WorkerToken("evening"), n, "--slots", "16", "--data", folder)
+	n.AwaitWorkers(1)
+	var next uint32
 	rig.Await(t, "the worker has noted its work", func() bool {
+		n.Segment(media.Key{Title: "film", Rendition: media.R360, Index: next % segments}) // any one start may go to a member
+		next += 7
 		names, _ := os.ReadFile(filepath.Join(folder, "encoded-tracks")) // it may not be there yet
-		return strings.Contains(string(names), "earlier")
-	})
-	first.Send(syscall.SIGKILL)
-	n.AwaitWorkers(0)
-
-	tampered.Misbehave(videotest.OtherBytes)
-	encode("later")
-	rig.Await(t, "the earlier title is listed", func() bool {
-		cluster, err := n.API.Cluster(t.Context())
-		return err == nil && slices.Contains(cluster.Suspect, "earlier")
+		return strings.Contains(string(names), "film")
 	})
 }
