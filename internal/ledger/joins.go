@@ -1,7 +1,10 @@
 package ledger
 
 import (
+	"cmp"
 	"crypto/rand"
+	"maps"
+	"slices"
 	"strings"
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
@@ -13,6 +16,7 @@ import (
 const (
 	joinPrefix     = "joined/"
 	recalledPrefix = "recalled-join/" // a join that a lost ledger made
+	heardPrefix    = "heard-join/"    // with the name of such a join, whose machine may no longer have its id
 )
 
 // Join names a node's join.
@@ -25,8 +29,21 @@ func RecallJoin(id member.ID, name string) Setting {
 	return Setting{Name: recalledPrefix + id.String(), Value: []byte(name)}
 }
 
-// Joins has the names of joins, by the nodes' ids.
+// Joins has the names of joins, by the nodes' ids. A join that is only heard of is filed under its own name.
 type Joins map[string]string
+
+// HearJoins gives the settings that keep the joins which a backup or a disk has and the ledger has lost. They don't
+// say which machine has an id now. But without them, a later removal of that machine would pass for another's.
+func (l *Ledger) HearJoins(seen Joins) (settings []Setting) {
+	own := l.Joins()
+	known := slices.Collect(maps.Values(own))
+	for _, key := range slices.Sorted(maps.Keys(seen)) {
+		if name := seen[key]; own[key] == "" && !slices.Contains(known, name) {
+			settings, known = append(settings, Switch(heardPrefix+name, true)), append(known, name)
+		}
+	}
+	return settings
+}
 
 // Differ reports whether the two sides know different machines under an id.
 func (j Joins) Differ(other Joins, id string) bool {
@@ -37,7 +54,7 @@ func (j Joins) Differ(other Joins, id string) bool {
 // The lack of a name that was once lost proves nothing, since the others may have lost it too.
 func (l *Ledger) JoinedUnseen(id member.ID, seen Joins) bool {
 	if name, made := l.Setting(joinPrefix + id.String()); made {
-		return seen[id.String()] != string(name)
+		return cmp.Or(seen[id.String()], seen[string(name)]) != string(name)
 	}
 	return l.Joins().Differ(seen, id.String())
 }
@@ -55,6 +72,8 @@ func joinsIn(settings map[string][]byte) Joins {
 			joins[id] = string(value)
 		} else if id, isRecalled := strings.CutPrefix(name, recalledPrefix); isRecalled && joins[id] == "" {
 			joins[id] = string(value)
+		} else if heard, isHeard := strings.CutPrefix(name, heardPrefix); isHeard {
+			joins[heard] = heard
 		}
 	}
 	return joins

@@ -59,6 +59,52 @@ func TestARemovalHitsNoLaterMemberThatWasGivenTheSameID(t *testing.T) {
 	})
 }
 
+func TestARemovalHitsAMemberWhoseJoinARecoveryHadLost(t *testing.T) {
+	withEachSource(t, func(t *testing.T, keep func(*follower) func(*follower)) {
+		first, join := newFollower(t), ledger.Join(3)
+		first.sets(t, join.Name, string(join.Value))
+		snapshot := first.successor(t, first.leader.Applied())
+		snapshot.handler.Roster = removals{ids: make(chan member.ID, 1)}
+
+		second := first.successor(t, 1)
+		keep(first)(second)
+		third := second.successor(t, 1)
+		keep(second)(third)
+		third.sets(t, ledger.Revoke(3).Name, string(ledger.Revoke(3).Value))
+
+		keep(third)(snapshot)
+		assert.Equal(t, []member.ID{3}, roster.Revoked(snapshot.leader))
+	})
+}
+
+func TestARemovalHitsAMemberWhoseJoinNothingHadKept(t *testing.T) {
+	first, join := newFollower(t), ledger.Join(3)
+	first.sets(t, join.Name, string(join.Value))
+	snapshot := first.successor(t, first.leader.Applied())
+	snapshot.handler.Roster = removals{ids: make(chan member.ID, 1)}
+	second := first.successor(t, 1)
+	second.sets(t, ledger.Revoke(3).Name, string(ledger.Revoke(3).Value))
+
+	snapshot.returnsWith(t, second.takeNote(t))
+	known.Bug(t, "Should NOT be empty", func(t require.TestingT) { require.NotEmpty(t, roster.Revoked(snapshot.leader)) })
+}
+
+func TestARemovalSparesAMemberThoughItsSourceHadHeardOfAnotherWithThatID(t *testing.T) {
+	withEachSource(t, func(t *testing.T, keep func(*follower) func(*follower)) {
+		first, earlier, later := newFollower(t), ledger.Join(3), ledger.Join(3)
+		first.sets(t, earlier.Name, string(earlier.Value))
+		second := first.successor(t, 1)
+		keep(first)(second)
+		second.sets(t, ledger.Revoke(3).Name, string(ledger.Revoke(3).Value))
+
+		third := second.successor(t, 1)
+		third.handler.Roster = removals{ids: make(chan member.ID, 1)}
+		third.sets(t, later.Name, string(later.Value))
+		keep(second)(third)
+		assert.Empty(t, roster.Revoked(third.leader))
+	})
+}
+
 // recoversAt is the cluster after a recovery from the first entries of its log, with no backup.
 func (f *follower) recoversAt(t *testing.T, fork member.LogIndex) *follower {
 	return f.successor(t, fork).reopens(t, fork)

@@ -50,6 +50,9 @@ func (m *merger) merge(ctx context.Context, source merging, plan *backup.Plan, r
 		if err == nil && !m.Ledger.Has(member.Version5) && len(cmd.Settings) == 0 && !plan.ChangesTitles() {
 			return errNothingToMerge
 		}
+		if !source.Foreign {
+			cmd.Settings = append(cmd.Settings, m.Ledger.HearJoins(source.joins)...)
+		}
 		plan.Stage(cmd, credentials)
 		return err
 	})
