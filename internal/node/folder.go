@@ -18,7 +18,7 @@ const markPrefix = "cluster-"
 // agree in every index and term, so consensus would take the one for an old copy of the other.
 // The segments have a mark of their own, since they may be on a disk of their own.
 func (n *node) markFolder() error {
-	own, segments := markPrefix+n.Cluster.Identity().FolderMark, filepath.Join(n.Dir, segmentsDir)
+	own, segments := n.folderMark(), filepath.Join(n.Dir, segmentsDir)
 	mark, err := markOf(n.Dir, own)
 	if err != nil {
 		return err
@@ -40,6 +40,14 @@ func (n *node) markFolder() error {
 	}
 	return touch(filepath.Join(n.Dir, own))
 }
+
+func (n *node) folderMark() string { return markPrefix + n.Cluster.Identity().FolderMark }
+
+// diskStalled reports whether a disk of the folder is known to hang. Commands need both, if segments/ has its own.
+func (n *node) diskStalled() bool { return n.store.Stalled() || n.ledgerDisk.Stalled() }
+
+// diskHangs is diskStalled, after a test of each disk.
+func (n *node) diskHangs() bool { return n.store.Hangs() || n.ledgerDisk.Hangs() }
 
 // markOf gives a folder's mark, or "". If it has several, that is not the given one.
 func markOf(dir, own string) (mark string, _ error) {

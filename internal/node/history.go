@@ -50,7 +50,7 @@ func (n *node) remains() api.Remains {
 		Listening:      time.Since(n.started) < listenFor,
 		Recovering:     n.recovering(),
 		Led:            leader != member.None,
-		DiskStalled:    n.store.Stalled(),
+		DiskStalled:    n.diskStalled(),
 		Revoked:        n.decisions.Revoked(),
 		Joins:          ledger.Joins{},
 		New:            n.isNew(),

@@ -117,6 +117,7 @@ type node struct {
 
 	folder     string // the store's name
 	beganEmpty bool
+	ledgerDisk *disk.Sentinel // nil if that is the store's disk
 
 	ledger    *ledger.Ledger
 	store     *disk.Store
@@ -236,6 +237,7 @@ func (n *node) open(ctx context.Context) error {
 		return err
 	}
 	n.folder, n.beganEmpty = n.store.Name(), n.store.Empty()
+	n.ledgerDisk = n.store.SentinelAt(filepath.Join(n.Dir, n.folderMark()))
 
 	n.peerAPI = newLateHandler()
 	n.net, err = peer.Listen(peer.Config{Credential: credential, Operator: n.peerAPI, Listen: n.PeerListen, Log: n.Log})
@@ -279,7 +281,7 @@ func (n *node) startWork() {
 		},
 
 		Self: n.Self, Boot: n.boot, Store: n.store, Net: n.net, Ledger: n.ledger,
-		History: n.consensus.History, Up: n.demand.Up, Room: n.demand.Room, LedgerStalled: n.standstill.holds,
+		History: n.consensus.History, Up: n.demand.Up, Room: n.demand.Room, LedgerStalled: n.standstill.holds, LedgerDisk: n.ledgerDisk,
 		CacheBytes: n.CacheBytes, Log: n.Log, Metrics: n.metrics,
 	})
 	n.onClose(func() error {

@@ -72,7 +72,7 @@ func (n *node) unreadyForViewers() error {
 // unreadyForCommands says why a command should prefer another node. Unlike a viewer, it may need this one's disk.
 func (n *node) unreadyForCommands() error {
 	err := n.unready()
-	if err == nil && n.store.Stalled() {
+	if err == nil && n.diskStalled() {
 		return disk.ErrStalled
 	}
 	return err

@@ -45,7 +45,7 @@ func (n *node) routes() http.Handler {
 		Coordinator: n.demand, Sources: probes, List: n.sources.List, Net: n.net, Life: n.life(), Starts: history.Gather, Setbacks: history.GatherSetbacks, Log: n.Log,
 		Roster: n.roster, Suspects: n.suspects.Titles, AccessLogs: story.New(n.net, accessLog),
 		ReadLease: stoppingLease{n.readLease, n.leaving.Load}, MayAnswer: n.mayAnswer,
-		Scratch: filepath.Join(n.Dir, scratchDir), DiskStalled: n.store.Stalled, DiskHangs: n.store.Hangs, SourcePrefixes: n.SourcePrefixes,
+		Scratch: filepath.Join(n.Dir, scratchDir), DiskStalled: n.diskStalled, DiskHangs: n.diskHangs, SourcePrefixes: n.SourcePrefixes,
 		EverStored: n.copies.EverStored, ProbeTracks: n.pool.ProbeTracks, Variant: n.encoder.Variant,
 		ArchiveLocation: n.Archive, UnlistedFolder: n.archive.Unlisted, TryArchive: n.archive.Try, FindLost: n.repairer.FindLost,
 		Archive: n.archive, Decisions: n.decisions,
@@ -128,9 +128,9 @@ func refuseParentSteps(next http.Handler) http.Handler {
 	})
 }
 
-// spare is the room on the node's disk, or none while the disk has a fault.
+// spare is the room on the node's disk, or none while a disk has a fault.
 func (n *node) spare() uint64 {
-	if health := n.store.Health(); health.Fault == "" {
+	if health := n.store.Health(); health.Fault == "" && !n.ledgerDisk.Stalled() {
 		return health.Free
 	}
 	return 0

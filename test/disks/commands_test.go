@@ -60,3 +60,29 @@ func TestANodeWhoseDiskHasOnlyJustHungRefusesARestart(t *testing.T) {
 	_, err := hung.API.Restart(t.Context())
 	require.ErrorContains(t, err, "its disk is stalled")
 }
+
+func TestAHungLedgerDiskIsNoticedThoughTheSegmentsAreOnAnother(t *testing.T) {
+	rig.Parallel(t)
+	c := rig.Up(t, rig.Options{Nodes: 3})
+	disks := c.MountDisks()
+	elsewhere := c.Nodes[0].Data + ".segments"
+	c.Restart(func() {
+		for _, n := range c.Nodes {
+			segments := filepath.Join(n.Data, "segments")
+			rig.Run(t, "mv", segments, elsewhere+n.ID)
+			require.NoError(t, os.Symlink(elsewhere+n.ID, segments))
+		}
+	})
+	coordinator, _ := c.Coordinator()
+	hung := c.Except(coordinator)[0]
+
+	func() {
+		disks[hung].Freeze()
+		defer disks[hung].Thaw()
+		_, err := hung.API.Restart(t.Context())
+		require.ErrorContains(t, err, "its disk is stalled")
+		rig.Await(t, "the disk is known to hang", func() bool { return strings.Contains(coordinator.Sees(hung).Fault, "stalled") })
+		assert.Error(t, hung.API.TakesCommands(t.Context()))
+	}()
+	rig.Await(t, "the fault clears", func() bool { return coordinator.Sees(hung).Fault == "" })
+}

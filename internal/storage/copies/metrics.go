@@ -8,7 +8,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/wick-cluster/wick/internal/storage/copies/transfer"
-	"github.com/wick-cluster/wick/internal/storage/disk"
 	"github.com/wick-cluster/wick/internal/storage/room"
 )
 
@@ -24,15 +23,15 @@ type metrics struct {
 	fetches     *prometheus.CounterVec
 }
 
-func newMetrics(reg prometheus.Registerer, disk *disk.Store, outlook func() room.Outlook) *metrics {
+func newMetrics(reg prometheus.Registerer, health func() room.Disk, outlook func() room.Outlook) *metrics {
 	auto := promauto.With(reg)
 	counter := func(name, help string) prometheus.Counter {
 		return auto.NewCounter(prometheus.CounterOpts{Name: name, Help: help})
 	}
 	auto.NewGaugeFunc(prometheus.GaugeOpts{Name: "wick_disk_free_bytes", Help: "Free space on the disk that holds segments."},
-		func() float64 { return float64(disk.Health().Free) })
+		func() float64 { return float64(health().Free) })
 	auto.NewGaugeFunc(prometheus.GaugeOpts{Name: "wick_disk_fault", Help: "1 while the disk is full, stalled or failing."},
-		func() float64 { return float64(min(len(disk.Health().Fault), 1)) })
+		func() float64 { return float64(min(len(health().Fault), 1)) })
 	auto.NewGaugeFunc(prometheus.GaugeOpts{Name: "wick_cluster_room_bytes", Help: "What further copies may take, with each file system counted once."},
 		func() float64 { return float64(outlook().Bytes) })
 	auto.NewGaugeFunc(prometheus.GaugeOpts{Name: "wick_cluster_room_seconds", Help: "How long the room will last at the viewers' recent pace."},

@@ -58,6 +58,8 @@ type Config struct {
 	CacheBytes int     // of segments in memory; zero is 64 MiB
 	// LedgerStalled, if set, reports whether this node's ledger has stopped while the cluster goes on.
 	LedgerStalled func() bool
+	// LedgerDisk watches the ledger's disk, if that is not the store's.
+	LedgerDisk *disk.Sentinel
 	// Join makes a segment of its parts, as the encoder does.
 	Join    func(*media.Plan, media.Key, [][]byte) ([]byte, error)
 	Log     *slog.Logger
@@ -111,7 +113,7 @@ func New(cfg Config) *Service {
 	s.Provenance = provenance.Open(cfg.Store, cfg.Ledger, cfg.History)
 	s.holding.custody = Custody{Node: cfg.Self, Boot: cfg.Boot}
 	s.damage.complain.Interval = time.Second
-	s.metrics = newMetrics(cfg.Metrics, cfg.Store, cfg.Room)
+	s.metrics = newMetrics(cfg.Metrics, s.health, cfg.Room)
 	s.ctx, s.stop = context.WithCancel(context.Background())
 	s.Client = client.New(s.ctx, client.Config{
 		Self: cfg.Self, Net: cfg.Net, Own: &client.OwnDisk{Hold: s.hold, KeepPart: s.keepOwnPart},

@@ -21,7 +21,7 @@ var errTight = errors.New("the disk's room is kept for more urgent copies")
 
 // Disk describes this node's disk. It never blocks.
 func (s *Service) Disk() room.Disk {
-	d := s.cfg.Store.Health()
+	d := s.health()
 	if !d.Stalled && s.cfg.LedgerStalled != nil && s.cfg.LedgerStalled() { // the node can do nothing for its copies
 		d.Stalled, d.Fault = true, strings.TrimPrefix(d.Fault+", and its ledger stands still", ", and ")
 	}
@@ -30,6 +30,15 @@ func (s *Service) Disk() room.Disk {
 	d.ArchiveUnread = s.cfg.Archive.Unread()
 	since := s.recording.Load()
 	d.Recording = since != nil && time.Since(*since) > time.Second // a shorter wait is no cause for refusals
+	return d
+}
+
+// health is the store's, but a hang of the ledger's disk is a fault too. The copies can still be read, so they count.
+func (s *Service) health() room.Disk {
+	d := s.cfg.Store.Health()
+	if s.cfg.LedgerDisk.Stalled() && !d.Stalled {
+		d.Fault = "ledger's disk stalled"
+	}
 	return d
 }
 
