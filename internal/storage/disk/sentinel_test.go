@@ -14,7 +14,8 @@ func TestASentinelFindsAHangAndItsEnd(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		thaw, touches := make(chan struct{}), 0
 		s := &Sentinel{touch: func() {
-			if touches++; touches > 1 {
+			touches++
+			if touches > 1 {
 				<-thaw
 			}
 		}}
