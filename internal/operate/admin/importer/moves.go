@@ -142,6 +142,12 @@ func (s search) find(ctx context.Context, file knownFile) (*media.Source, error)
 	if to := s.amongCompanions(ctx, file); to != nil {
 		return to, nil
 	}
+	// Another revision's master may move with this row, and its own row would then look no further.
+	if !file.isMaster() && s.location != master.Location {
+		if to := s.inMovedLibrary(ctx, file); to != nil {
+			return to, nil
+		}
+	}
 	if absent != nil && file.isDub && file.revision == s.base && !s.replaces {
 		return nil, fmt.Errorf("its %s is not at the new place (%w): put it there too, or make a new revision with --replace", file.track, fromSources(absent))
 	}
