@@ -55,12 +55,11 @@ Its certificate ends with it. A forced removal also rotates the signing keys, wh
 	}
 	cmd.Flags().BoolVar(&force, "force", false, "remove nodes that are down at once; repair replaces their copies afterwards")
 	return remoteCommand(cmd, func(cmd *cobra.Command, ids []string, client *api.Client) error {
-		client, err := avoid(cmd.Context(), client, ids)
-		if err != nil {
+		if err := avoid(cmd.Context(), client, ids); err != nil {
 			return err
 		}
 		// All rounds share one place, so a cancellation of the drain stops the removal too.
-		client, err = client.Placed(cmd.Context())
+		client, err := client.Placed(cmd.Context())
 		if err != nil {
 			return err
 		}
@@ -122,18 +121,19 @@ func forEach(cmd *cobra.Command, ids []string, done string, change func(context.
 	return nil
 }
 
-// avoid gives a client of a live node that is not among ids, if there is one.
-func avoid(ctx context.Context, client *api.Client, ids []string) (*api.Client, error) {
+// avoid moves a client to a live node that is not among ids, if there is one.
+func avoid(ctx context.Context, client *api.Client, ids []string) error {
 	cluster, err := client.Cluster(ctx)
 	if err != nil || !slices.Contains(ids, cluster.Node) {
-		return client, err
+		return err
 	}
 	for _, n := range cluster.Nodes {
 		if n.Up && !slices.Contains(ids, n.ID) {
-			return client.At(n.URL), nil
+			client.MoveTo(n.URL)
+			break
 		}
 	}
-	return client, nil
+	return nil
 }
 
 // drain marks the nodes, and waits until they hold nothing and run nothing.
@@ -175,18 +175,24 @@ func drain(cmd *cobra.Command, client *api.Client, ids []string) error {
 	}
 }
 
-// stillDraining gives the cluster's status, and fails if one of the nodes is back in service.
+// stillDraining gives the cluster's status, and fails if one of the nodes is back in service. A status comes from one
+// node's ledger, which may be behind the drain, as after a crash. So that node must say it again once it has caught up.
 func stillDraining(ctx context.Context, client *api.Client, ids []string) (api.Cluster, error) {
-	cluster, err := client.Cluster(ctx)
-	if err != nil {
-		return cluster, err
-	}
-	for _, n := range cluster.Nodes {
-		if !n.Draining && slices.Contains(ids, n.ID) {
-			return cluster, fmt.Errorf("the drain of %s was cancelled", n.ID)
+	for caughtUp := false; ; {
+		cluster, err := client.Cluster(ctx)
+		inService := slices.IndexFunc(cluster.Nodes, func(n api.Node) bool { return !n.Draining && slices.Contains(ids, n.ID) })
+		if err != nil || inService < 0 {
+			return cluster, err
+		}
+		if caughtUp {
+			return cluster, fmt.Errorf("the drain of %s was cancelled", cluster.Nodes[inService].ID)
+		}
+		err = client.CatchUp(ctx)
+		caughtUp = err == nil
+		if !caughtUp && !api.HasStatus(err, http.StatusServiceUnavailable) { // a drain outlasts an outage
+			return cluster, err
 		}
 	}
-	return cluster, nil
 }
 
 // awaitSweeps lets drained nodes delete the copies that they have handed on, which no deletion of a title reaches later.

@@ -7,6 +7,7 @@ import (
 	"net"
 	"net/http"
 	"net/url"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -35,6 +36,14 @@ type failover struct {
 func (c *Client) FailOver(find func(ctx context.Context, failed string) string) {
 	c.failover = &failover{find: find}
 	c.failover.server.Store(new(c.server))
+}
+
+// MoveTo has the client call another node from now on. Unlike At, it lets the client fail over from there.
+func (c *Client) MoveTo(server string) {
+	c.server = strings.TrimRight(server, "/")
+	if c.failover != nil {
+		c.failover.server.Store(new(c.server))
+	}
 }
 
 // moveFrom reports whether the client now calls another node than the given one.

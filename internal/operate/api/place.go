@@ -60,6 +60,14 @@ func (c *Client) Placed(ctx context.Context) (*Client, error) {
 	return &placed, err
 }
 
+// CatchUp returns once the client's node has applied all that was decided before the call, as it must to give a place.
+func (c *Client) CatchUp(ctx context.Context) error {
+	unplaced := *c
+	unplaced.place = ""
+	_, err := unplaced.Placed(ctx)
+	return err
+}
+
 // forChange gives a client for one change and its repeats.
 func (c *Client) forChange(ctx context.Context) (*Client, error) {
 	placed, err := c.Placed(ctx)

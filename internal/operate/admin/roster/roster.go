@@ -106,6 +106,7 @@ func New(cfg Config) *Roster {
 		return r.decide(ctx, c)
 	})
 	peer.HandleCall(cfg.Net, emptiedPath, r.serveEmptied)
+	peer.HandleCall(cfg.Net, runsPath, serveRuns)
 	return r
 }
 
@@ -160,16 +161,17 @@ func (r *Roster) ask(ctx context.Context, c change) (member.Member, error) {
 
 // decide runs on the leader. An error means that the change should be asked for again.
 func (r *Roster) decide(ctx context.Context, c change) (outcome, error) {
+	if c.Action == drain || c.Action == remove || c.Action == forceRemove {
+		if err := r.awaitReports(ctx, c); err != nil {
+			return outcome{}, err
+		}
+	}
 	r.turn.Lock()
 	defer r.turn.Unlock()
-	if err := r.Consensus.Barrier(ctx); err != nil {
+	s, err := r.currentState(ctx)
+	if err != nil {
 		return outcome{}, err
 	}
-	view := r.View()
-	if view.Coordinator != r.Net.Self() {
-		return outcome{}, fmt.Errorf("%s does not know yet which nodes are up", r.Net.Self())
-	}
-	s := r.state(view)
 	id := c.Member.ID
 	switch c.Action {
 	case add:
@@ -219,6 +221,17 @@ func (r *Roster) decide(ctx context.Context, c change) (outcome, error) {
 		return verdict(r.stop(ctx, id))
 	}
 	return outcome{Refusal: errOlderCoordinator}, nil
+}
+
+func (r *Roster) currentState(ctx context.Context) (state, error) {
+	if err := r.Consensus.Barrier(ctx); err != nil {
+		return state{}, err
+	}
+	view := r.View()
+	if view.Coordinator != r.Net.Self() {
+		return state{}, fmt.Errorf("%s does not know yet which nodes are up", r.Net.Self())
+	}
+	return r.state(view), nil
 }
 
 func (r *Roster) state(view wire.View) state {

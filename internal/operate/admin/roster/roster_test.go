@@ -165,3 +165,45 @@ func TestTheMarkOfADeposedCoordinatorLeadsToARemovalOrIsTakenBack(t *testing.T) 
 		})
 	}
 }
+
+func TestNodesThatHaveJustStartedGetTimeToReportBeforeAChangeIsRefused(t *testing.T) {
+	changes := map[string]func(context.Context, *Roster) error{
+		"a drain":          func(ctx context.Context, r *Roster) error { return r.Drain(ctx, 4) },
+		"a forced removal": func(ctx context.Context, r *Roster) error { return r.Remove(ctx, 4, true) },
+	}
+	for others, c := range map[string]struct {
+		run                 bool
+		reportAfter, within time.Duration
+		refused             bool
+	}{
+		"test their encoders": {run: true, reportAfter: 8 * time.Second, within: 12 * time.Second},
+		"never report":        {run: true, reportAfter: time.Hour, within: reportsWithin + time.Second, refused: true},
+		"are down":            {reportAfter: time.Hour, within: answersWithin, refused: true},
+	} {
+		for name, change := range changes {
+			synctest.Test(t, func(t *testing.T) {
+				began, peers := time.Now(), peertest.InMemory(t, 4)
+				r := leadingRoster(peers, &leading{ledger: foundedLedger(t), members: peers.Members(), onPropose: func() {}})
+				for id := member.ID(2); id <= 3; id++ {
+					New(Config{Net: peers.Net(id)})
+				}
+				if !c.run {
+					peers.Partition(1)
+				}
+				r.View = func() wire.View {
+					if time.Since(began) < c.reportAfter {
+						return wire.View{Coordinator: 1}
+					}
+					return wire.View{Coordinator: 1, Up: member.Set{0b1110}}
+				}
+				err := change(t.Context(), r)
+				require.LessOrEqual(t, time.Since(began), c.within, "%s, while the others %s", name, others)
+				if c.refused {
+					require.ErrorContains(t, err, "fewer than 2 live nodes", "%s, while the others %s", name, others)
+				} else {
+					require.NoError(t, err, name)
+				}
+			})
+		}
+	}
+}
