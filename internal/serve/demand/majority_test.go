@@ -123,3 +123,21 @@ func repeatAsAnOutageEnds(r demand.Request) (answer error) {
 	p.pass(2900 * time.Millisecond)
 	return answer
 }
+
+// A player fetches its first few segments within a second, while its ticket still tells of its wait for admission.
+func TestAWatchersDeadlineOwesNothingToItsAdmission(t *testing.T) {
+	for _, delayed := range []time.Duration{0, time.Second} {
+		r := watching()
+		r.Viewer, r.Admitted, r.Delayed = 7, r.Arrived.Add(-700*time.Millisecond), delayed
+		table := demand.NewTable(r.Arrived.Add(-time.Minute), func(*wire.Demand, bool) bool { return true })
+		table.Hear(r.Arrived, &wire.Answers{Confirmed: time.Minute - time.Second})
+		var refusal error
+		table.Await(r.Arrived, r, demand.Surroundings{}, func(_ demand.Outcome, err error) { refusal = err })
+		now := r.Arrived
+		for ; refusal == nil && now.Sub(r.Arrived) < time.Minute; table.Tick(now) {
+			now = now.Add(demand.TickEvery)
+		}
+		require.ErrorIs(t, refusal, demand.ErrNoMajority)
+		require.Equal(t, demand.RefuseAfter, now.Sub(r.Arrived))
+	}
+}

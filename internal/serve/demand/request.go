@@ -194,11 +194,14 @@ func (t *Table) join(now time.Time, request wire.Request, r Request, follows boo
 		probes:        r.Hint.Probe,
 		viewer:        request.Viewer,
 		wait:          w,
-		arrived:       r.Arrived.Add(-r.timeLostInAdmission()),
+		arrived:       r.Arrived,
 		joined:        now,
 		wake:          wake,
 		came:          r.Arrived,
 		mayHavePlayed: r.Viewer != 0 && r.Key.Index > 0 && r.Arrived.Sub(r.Admitted) >= UnsavedAfter,
+	}
+	if starts {
+		waiter.arrived = r.Arrived.Add(-r.timeLostInAdmission())
 	}
 	waiter.follows = follows || t.mayHavePlayedOnFullDisks(now, r, waiter)
 	if t.majorityIsGone(now, waiter) {
