@@ -6,3 +6,4 @@
 - **Fix:** The same 120 segments are saved six at a time, and still none may be refused. The second test holds each request to 3 s, as it did already for those that ended in a refusal.
 - **Test:** the same two.
 - **What is left:** Both still miss deadlines with a sixth of their cores, and the second with a third.
+- **Undone since:** The second change put no limit on the last run of refusals. That run and its success must again fit in 3 s together. They did in 6 runs of 6, two at a time on three busy cores. One of those ran five times as long as usual, and failed on a short ladder.

@@ -171,12 +171,5 @@ func (r Reply) Refused(t testing.TB) {
 	require.NoError(t, r.Err, r.URL)
 	require.Equal(t, http.StatusServiceUnavailable, r.Status, r.URL)
 	require.NotEmpty(t, r.Header.Get("Retry-After"), r.URL)
-	r.Prompt(t)
-}
-
-// Prompt requires an answer within ColdLimit, each time that Get asked.
-func (r Reply) Prompt(t testing.TB) Reply {
-	t.Helper()
-	require.LessOrEqual(t, cmp.Or(r.slowest, r.Took), ColdLimit, "%s answered %d late: %.200s", r.URL, r.Status, r.Body)
-	return r
+	require.LessOrEqual(t, cmp.Or(r.slowest, r.Took), ColdLimit, "%s was refused late: %.200s", r.URL, r.Body)
 }

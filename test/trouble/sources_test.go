@@ -93,7 +93,7 @@ func requireInTimeOrRefused(t *testing.T, replies []rig.Reply) (took time.Durati
 		if i < len(replies)-1 {
 			reply.Refused(t)
 		} else {
-			reply.Prompt(t).Whole(t)
+			reply.Within(t, rig.ColdLimit).Whole(t)
 		}
 	}
 	return took
