@@ -1,6 +1,7 @@
 package peer_test
 
 import (
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -47,5 +48,36 @@ func TestALatePongFromADistantNodeCausesNoDetour(t *testing.T) {
 			time.Sleep(10 * time.Millisecond)
 			assert.Equal(t, member.None, c.Net(1).GoBetween(2))
 		}
+	})
+}
+
+// A follower answers its leader's heartbeats. The link is back before its detour is ready.
+func TestABriefCutBetweenDistantNodesCostsNoMoreThanItLasts(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const roundTrip, heartbeat, cut = 95 * time.Millisecond, 50 * time.Millisecond, 1200 * time.Millisecond
+		c := peertest.InMemory(t, 3)
+		c.SpreadOut(roundTrip)
+		var answers atomic.Int64
+		c.Net(1).Handle(peer.Raft, func(member.ID, []byte) { answers.Add(1) })
+		c.Net(2).Handle(peer.Raft, func(member.ID, []byte) { c.Net(2).Send(1, peer.Raft, nil) })
+		c.Net(3).Send(1, peer.Raft, nil)
+		c.Net(3).Send(2, peer.Raft, nil)
+		unansweredIn := func(period time.Duration) (unanswered time.Duration) {
+			for range period / heartbeat {
+				before := answers.Load()
+				c.Net(1).Send(2, peer.Raft, nil)
+				time.Sleep(heartbeat)
+				synctest.Wait()
+				if answers.Load() == before {
+					unanswered += heartbeat
+				}
+			}
+			return unanswered
+		}
+		unansweredIn(5 * time.Second)
+		assert.Zero(t, unansweredIn(time.Second))
+
+		c.Silence(1, 2, cut)
+		known.Excess(t, unansweredIn(10*time.Second), cut+roundTrip, 3*time.Second)
 	})
 }

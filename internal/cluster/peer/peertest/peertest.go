@@ -26,6 +26,7 @@ type Cluster struct {
 	t        testing.TB
 	secret   peer.Secret
 	dialTime atomic.Int64
+	distance atomic.Pointer[distance]
 
 	mu       sync.Mutex
 	members  []member.Member // the node with id i is at i-1
@@ -140,6 +141,7 @@ func (c *Cluster) dial(ctx context.Context, from, to member.ID) (net.Conn, error
 	}
 	conn, err := c.connect(ctx, to)
 	if err == nil {
+		conn = c.delayed(conn, from, to)
 		c.conns = append(c.conns, dialled{conn, from, to})
 	}
 	return conn, err
