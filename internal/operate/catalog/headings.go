@@ -35,7 +35,7 @@ var (
 		`availab(le|ility) ?(from|since|start|at|on|after|until|til|to|through|thru|end|date|window)|` +
 		`drm|widevine|fair ?play|play ?ready|(content|copy) ?protect|` + foreignEmbargo + `|` + foreignBlocked + `|` +
 		`^(is ?|has ?)?(protect|protected|protection|hidden|private|blocked|deleted|disabled|draft|unavailable|unlisted|` +
-		`archived|banned|hide|inactive|(on |legal )?hold|locked|offline|pulled|removed|retired|revoked|suspended|unreleased|withheld)( flag)?$`)
+		`archived|banned|soft ?deleted|deactivated|delisted|do not publish|hide|inactive|(on |legal )?hold|locked|offline|pulled|removed|retired|revoked|suspended|unreleased|withheld)( flag)?$`)
 	// freeHeading names the lack of one.
 	freeHeading = regexp.MustCompile(`\b(un|not? |non |never )(restrict|encrypt|protect|expir|embargo|drm)|drm ?free`)
 	unsetFlag   = regexp.MustCompile(`^(` + no + `|none|null|nil|nan|n a|na|clear|not required|unrestricted|keine?|[0 ]*)$`)
@@ -43,12 +43,12 @@ var (
 
 	// stateHeading restricts if a cell is a closedState.
 	stateHeading = anyWord(`\w*status|(workflow|publish)?state|visib(le|ility)|privacy|access|avail(able|ability)?|publish(ed|ing)?|public|publication|`+
-		`released|playable|active|enabled|approved|live|online|on ?air|statut|estado|stato`, `статус`, foreignPublic)
+		`released|playable|active|enabled|approved|live|online|on ?air|statut|estado|stato`, `статус|^(is )?(licensed|rights cleared)$`, foreignPublic)
 	closedState = regexp.MustCompile(`^(` + no + `)$|\b(not|no longer|archived?|banned|blocked|cancell?ed|closed|coming ?soon|deactivated|deleted|disabled|draft|` +
 		`embargo(ed)?|expired|future|held|hidden|(on)?hold|inactive|(in|under|needs) ?review|off ?air|off ?line|paused|pending|private|pulled|rejected|removed|restricted|retired|revoked|` +
 		`scheduled|suspended|taken? ?down|trash(ed)?|un ?(approved|available|licensed|listed|published|released)|upcoming|withdrawn|withheld|` +
-		`nicht|entwurf|privat|brouillon|borrador|bozza|rascunho)\b|черновик|` + foreignBlocked)
-	undecidedDate = regexp.MustCompile(`^(tb[acd]|to be \w+|(coming )?soon)$`)
+		`delisted|terminated|denied|nicht|entwurf|privat|brouillon|borrador|bozza|rascunho)\b|черновик|` + foreignBlocked)
+	undecidedDate = regexp.MustCompile(`^(tb[acd]|to be \w+|(coming )?soon|embargoed|on hold|postponed)$`)
 
 	// periodHeading may be that of either end of the time in which a film plays.
 	periodHeading = anyWord(`avail(s|able|ability)?|valid(ity)?|licen[cs](e|ed|ing)|rights|contract|term|period|window|visib(le|ility)`, foreignPeriod)
@@ -62,7 +62,8 @@ var (
 	embargoHeading = regexp.MustCompile(`embargo\b|embargo(ed)? ?(date|until|till?)|not ?before|` + foreignEmbargo)
 	// barHeading is that of anything which keeps a film off the air for as long as it lasts.
 	barHeading = regexp.MustCompile(`embargo|hold ?back|blackout|lock|\b(hold|ban)\b|sperr|` + foreignBlocked + `|` +
-		`(restrict|hid(e|den)|held|banned|private|suspen|paused|disabled|inactive|offline|down\b|withdr|\bun(publish|avail|list|releas)|\bnot\b|nicht).*` +
+		`(restrict|hid(e|den)|held|banned|private|suspen|paused|disabled|inactive|offline|down\b|withdr|removed|pulled|delisted|deactivated|revoked|\boff ?air|` +
+		`postponed|delayed|confidential|\bnda\b|draft|dmca|\bun(publish|avail|list|releas)|\bnot\b|nicht).*` +
 		`(until|expir|\b(till?|to|thru|through|before|bis)\b|\bend)`)
 	expiryHeading = regexp.MustCompile(`expir|unpublish|` + endHeading.String())
 	// scopeHeading says where or how far a film may play.

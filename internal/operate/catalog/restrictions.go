@@ -52,6 +52,8 @@ type ignoredColumn struct {
 	isRestriction, isState, isTime, isNumber bool
 	// "For ever" restricts nothing in an expiry or a scope. "Never" restricts only in an opening, which says when playing begins.
 	isExpiry, isScope, isOpening bool
+	// saysIfItPlays is true of a state or a start, such as "published", but not of history, such as "last published".
+	saysIfItPlays bool
 }
 
 func (h *header) ignoredColumns() (columns []ignoredColumn) {
@@ -84,6 +86,8 @@ func (c *ignoredColumn) interpret(heading string) {
 	isEnd, isBar := c.dates == endDate && expiryHeading.MatchString(heading), barHeading.MatchString(heading)
 	endsBar := isEnd && isBar
 	c.isExpiry, c.isOpening = isEnd && !isBar, endsBar || c.dates == startDate
+	isStateOrStart := c.isState || c.dates == startDate
+	c.saysIfItPlays = isStateOrStart && !c.isExpiry && !strings.HasPrefix(heading, "last")
 	c.isScope = scopeHeading.MatchString(heading)
 }
 
@@ -118,6 +122,8 @@ func (c *ignoredColumn) restricts(cell string, now time.Time) bool {
 	case c.isState && len(cell) <= maxStateLength && closedState.MatchString(spaced(cell)):
 		return true
 	case c.dates == startDate && undecidedDate.MatchString(strings.ToLower(cell)):
+		return true
+	case c.saysIfItPlays && strings.EqualFold(cell, "never"):
 		return true
 	case endOfTime.MatchString(cell):
 		return !c.isExpiry

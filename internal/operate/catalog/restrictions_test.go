@@ -185,6 +185,31 @@ func TestARestrictionWithNoEndIsFound(t *testing.T) {
 	}
 }
 
+func TestMoreWaysToKeepAFilmOffAirAreFound(t *testing.T) {
+	for _, bar := range strings.Fields("removed pulled delisted deactivated revoked off_air postponed delayed confidential nda draft dmca") {
+		assert.ErrorContains(t, readColumn(bar+"_until=9999-12-31"), "looks like a restriction", bar)
+	}
+	for _, column := range []string{
+		"published=never", "visible=never", "playable=never", "available=never", "go_live=never", "air_date=never",
+		"release_date=embargoed", "release_date=on hold", "release_date=postponed",
+		"do_not_publish=yes", "soft_deleted=true", "deactivated=true", "delisted=yes", "rights_cleared=no", "licensed=no",
+		"status=delisted", "status=terminated", "access=denied",
+	} {
+		assert.ErrorContains(t, readColumn(column), "looks like a restriction", column)
+	}
+	for _, column := range []string{
+		"removed_at=9999-12-31", "agenda_until=9999-12-31", "licensed_until=9999-12-31", "published_until=never", "available_until_utc=never",
+		"last_aired=never", "last_access=never", "status=never expires", "do_not_publish=no", "soft_deleted=false", "rights_cleared=yes", "licensed=yes", "licensed_by=No Limit Films",
+	} {
+		assert.NoError(t, readColumn(column), column)
+	}
+}
+
+func TestARestrictionThatIsWorldwideIsFound(t *testing.T) {
+	err := readColumn("restriction=worldwide")
+	known.Bug(t, "An error is expected", func(t require.TestingT) { require.Error(t, err) })
+}
+
 func TestNamesAndMeasuresAreNoDates(t *testing.T) {
 	for _, column := range []string{
 		"original_title=Top 10 Goals 2099", "original_title=10 Goals 2099", "series=Formula 1 Preview 2099", "slug=top-10-goals-2099", "uuid=3f2a1b4c-12-ab-2099",
@@ -205,4 +230,11 @@ func TestADateWithAnUnknownMonthIsFoundInProse(t *testing.T) {
 func TestANameInTheFormOfADateRefusesNothing(t *testing.T) {
 	err := readColumn("sequel=12 Monkeys 2099")
 	known.Bug(t, "looks like a restriction", func(t require.TestingT) { require.NoError(t, err) })
+}
+
+// Two catalogues were joined with cat. An import with --skip-bad takes the rows that are not bad.
+func TestTheRowsBelowASecondHeaderAreNotReadUnderTheFirst(t *testing.T) {
+	read, err := catalog.Read(strings.NewReader("id,duration,name\na,10,A\nid,duration,available_from\nb,10,2999-01-01\n"))
+	require.NoError(t, err)
+	known.Bug(t, "should have 1 item", func(t require.TestingT) { require.Len(t, read.Rows, 1) })
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"path"
 	"slices"
 	"strings"
 
@@ -23,7 +24,7 @@ func (r *Import) KeepIDs(ctx context.Context) error {
 	var inUse map[media.TitleID]bool
 	restricted := map[string]media.TitleID{}
 	r.fresh, r.chosen = map[media.TitleID]bool{}, map[media.TitleID]*catalog.Row{}
-	r.chosenAt = map[media.FileID][]*catalog.Row{}
+	r.chosenAt, r.listedAs = map[media.FileID][]*catalog.Row{}, map[string][]string{}
 	dropped := map[media.TitleID]bool{}
 	for i := range r.Rows {
 		row := &r.Rows[i]
@@ -40,6 +41,9 @@ func (r *Import) KeepIDs(ctx context.Context) error {
 			continue
 		}
 		row.Listed = media.IsListable(location)
+		if name := path.Base(location); row.Listed {
+			r.listedAs[name] = append(r.listedAs[name], location)
+		}
 		row.Edited = location != row.Source || !row.HasListedName()
 		was, err := r.earlierName(ctx, row.ID, namings)
 		switch {

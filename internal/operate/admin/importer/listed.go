@@ -6,7 +6,9 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"net/http"
+	"path"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/wick-cluster/wick/internal/encode/source"
@@ -159,14 +161,16 @@ func (r *Import) stillHas(ctx context.Context, owner owners.Owner, location stri
 	})
 }
 
+// loser is a revision that has lost its master.
+type loser struct {
+	owner    owners.Owner
+	revision *media.Title
+	location string
+}
+
 // adopt gives a file to the revisions that have lost a master with its content. If several copies of a film are
 // lost, the file stands for the one whose path ended most alike, since each may have its own subtitles.
 func (r *Import) adopt(ctx context.Context, f *finding, file *media.Source, claimants []owners.Owner) error {
-	type loser struct {
-		owner    owners.Owner
-		revision *media.Title
-		location string
-	}
 	var losers []loser
 	for _, owner := range claimants {
 		for _, known := range filesOf(owner.Revisions) {
@@ -175,6 +179,8 @@ func (r *Import) adopt(ctx context.Context, f *finding, file *media.Source, clai
 			}
 		}
 	}
+	all := losers
+	losers = slices.DeleteFunc(slices.Clone(all), func(l loser) bool { return r.hasLikelierRow(ctx, f, l, all, claimants) })
 	slices.SortStableFunc(losers, func(a, b loser) int {
 		return cmp.Compare(commonEnd(b.location, f.location), commonEnd(a.location, f.location))
 	})
@@ -191,6 +197,41 @@ func (r *Import) adopt(ctx context.Context, f *finding, file *media.Source, clai
 		f.passed.owner, f.passed.moves = l.owner, append(f.passed.moves, found...)
 	}
 	return nil
+}
+
+// hasLikelierRow reports whether another row will move a loser, to a path that ends more like its old one. This row's
+// file is then a spare copy, which may well lack the film's subtitles and dubs.
+func (r *Import) hasLikelierRow(ctx context.Context, f *finding, l loser, losers []loser, claimants []owners.Owner) bool {
+	for _, other := range r.listedAs[path.Base(l.location)] {
+		if !isLikelier(l.location, other, f.location) {
+			continue
+		}
+		suitsAnother := slices.ContainsFunc(losers, func(rival loser) bool {
+			return rival.location != l.location && commonEnd(rival.location, other) >= commonEnd(l.location, other)
+		})
+		isInUse := slices.ContainsFunc(claimants, func(o owners.Owner) bool { return r.stillHas(ctx, o, other) })
+		if suitsAnother || isInUse {
+			continue
+		}
+		if there, err := r.Sources.Recognize(ctx, f.plan.Source, other, false); err == nil && !there.Unknown {
+			return true
+		}
+	}
+	return false
+}
+
+// isLikelier reports whether a lost file has more probably gone to a than to b: more folders at the end of that path
+// are the same, or else its depth is closer.
+func isLikelier(lost, a, b string) bool {
+	folders := func(to string) int { return strings.Count(lost[len(lost)-commonEnd(lost, to):], "/") }
+	distance := func(to string) int {
+		deeper := strings.Count(to, "/") - strings.Count(lost, "/")
+		return max(deeper, -deeper)
+	}
+	if folders(a) != folders(b) {
+		return folders(a) > folders(b)
+	}
+	return distance(a) < distance(b)
 }
 
 func (r *Import) moveTo(ctx context.Context, f *finding, file *media.Source, revision *media.Title, title ledger.TitleFiles) (moves, error) {

@@ -1,0 +1,48 @@
+package admin
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/wick-cluster/wick/internal/known"
+	"github.com/wick-cluster/wick/internal/operate/api"
+)
+
+func TestARenamedLibrarysTitleGoesToItsOwnFileAndNotToASpareCopy(t *testing.T) {
+	for _, id := range []string{"films-a", "cms"} {
+		for _, spare := range []string{"backup/a.mp4", "upload/a.mp4", "films/a-copy.mp4", "backup/films/a.mp4"} {
+			for _, hasSubtitles := range []bool{true, false} {
+				s := newShelf(t, map[string]string{"/old/films/a.mp4": "film"})
+				if hasSubtitles {
+					s.files["/old/films/a.de.srt"] = "words"
+				}
+				s.must(api.Catalog{}, sourceRow(id, "/old/films/a.mp4"))
+				s.files["/old/"+spare] = "film"
+				s.rename("/old/", "/new/")
+				assert.Equal(t, 1, s.must(api.Catalog{}, s.scan("/new/")).Updated, "%s beside %s", id, spare)
+				assert.Equal(t, "/new/films/a.mp4", s.filesOf(id).Live.Plan.Source.Location, "%s beside %s", id, spare)
+			}
+		}
+	}
+}
+
+func TestALostTitleTakesACopyIfNoLikelierPathIsFreeAndHasItsFilm(t *testing.T) {
+	for _, likelier := range []string{"another film", "film"} {
+		s := newShelf(t, map[string]string{"/old/films/a.mp4": "film", "/new/films/a.mp4": likelier})
+		s.must(api.Catalog{}, sourceRow("cms", "/old/films/a.mp4")+"other,/new/films/a.mp4\n")
+		s.rename("/old/films/", "/new/moved/")
+		s.must(api.Catalog{}, s.scan("/new/"))
+		assert.Equal(t, "/new/moved/a.mp4", s.filesOf("cms").Live.Plan.Source.Location, likelier)
+	}
+}
+
+func TestASpareCopyRefusesNoImportThoughItsPathIsAsLikely(t *testing.T) {
+	s := newShelf(t, map[string]string{"/library/films/a.mp4": "film", "/library/films/a.de.srt": "words"})
+	s.must(api.Catalog{}, s.scan("/library/"))
+	s.files["/library/backup/a.mp4"] = "film"
+	s.rename("/films/", "/cinema/")
+	_, err := s.try(api.Catalog{}, s.scan("/library/"))
+	known.Bug(t, "its subtitles are not at the new place", func(t require.TestingT) { require.NoError(t, err) })
+}
