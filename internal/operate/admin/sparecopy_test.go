@@ -43,6 +43,6 @@ func TestASpareCopyRefusesNoImportThoughItsPathIsAsLikely(t *testing.T) {
 	s.must(api.Catalog{}, s.scan("/library/"))
 	s.files["/library/backup/a.mp4"] = "film"
 	s.rename("/films/", "/cinema/")
-	_, err := s.try(api.Catalog{}, s.scan("/library/"))
+	_, err := s.try(api.Catalog{DryRun: true}, s.scan("/library/")) // in which neither row is committed first
 	known.Bug(t, "its subtitles are not at the new place", func(t require.TestingT) { require.NoError(t, err) })
 }
