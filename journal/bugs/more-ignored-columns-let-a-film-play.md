@@ -5,4 +5,4 @@
 - **Cause:** The fix that lets `valid_to=9999-12-31` through took any `until` for an expiry, unless a list had its word. The other lists lacked words too.
 - **Fix:** The lists have those words, and "never" restricts under a state or a start, unless its heading begins with "last". No list is complete.
 - **Test:** `TestMoreWaysToKeepAFilmOffAirAreFound`.
-- **Still open:** `restriction=worldwide`, which can as well mean that the film may play anywhere, as it does under `Geo restrictions`: `TestARestrictionThatIsWorldwideIsFound`. And a second header in mid-file is one bad row, so `--skip-bad` reads its rows under the first: `TestTheRowsBelowASecondHeaderAreNotReadUnderTheFirst`. No fix of either was tried.
+- **Still open:** `restriction=worldwide`, which can as well mean that the film may play anywhere, as it does under `Geo restrictions`: `TestARestrictionThatIsWorldwideIsFound`. No fix was tried.

@@ -103,6 +103,19 @@ func readHeader(line string, number int, separator rune) *header {
 	return h
 }
 
+// isAnother reports whether a row is a header itself, as where two catalogues were joined.
+func (h *header) isAnother(cells []string) bool {
+	names := func(c column) bool {
+		return slices.ContainsFunc(cells, func(cell string) bool { return strings.EqualFold(cell, columnNames[c]) })
+	}
+	id := h.cell(cells, columnID)
+	if !slices.ContainsFunc(columnNames[:], func(name string) bool { return strings.EqualFold(id, name) }) {
+		return false
+	}
+	describesMedia := names(columnDuration) || names(columnSource)
+	return names(columnID) && describesMedia
+}
+
 func (h *header) has(c column) bool { return h.place[c] >= 0 }
 
 func (h *header) known() (n int) {

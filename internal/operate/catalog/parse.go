@@ -51,6 +51,9 @@ func Read(r io.Reader) (c Catalogue, err error) {
 		c.Notes = []string{c.IgnoredColumns}
 	}
 	for rec := range h.records(body) {
+		if h.isAnother(rec.cells) {
+			return Catalogue{}, lineError(rec.line, errSecondHeader)
+		}
 		if row, err := p.row(rec); err != nil {
 			c.Bad = append(c.Bad, Problem{Line: rec.line, ID: row.ID, Cause: err.Error()})
 		} else {
@@ -59,6 +62,8 @@ func Read(r io.Reader) (c Catalogue, err error) {
 	}
 	return c, nil
 }
+
+var errSecondHeader = errors.New("this is another header, and the rows below it would be misread: import them as a file of their own")
 
 // MostRows is quick, and never less than the rows that Read finds in a catalogue.
 func MostRows(text []byte) int {

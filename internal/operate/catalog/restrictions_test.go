@@ -232,9 +232,21 @@ func TestANameInTheFormOfADateRefusesNothing(t *testing.T) {
 	known.Bug(t, "looks like a restriction", func(t require.TestingT) { require.NoError(t, err) })
 }
 
-// Two catalogues were joined with cat. An import with --skip-bad takes the rows that are not bad.
+// Two catalogues were joined with cat. A mere bad row would not do, since an import with --skip-bad takes the others.
 func TestTheRowsBelowASecondHeaderAreNotReadUnderTheFirst(t *testing.T) {
-	read, err := catalog.Read(strings.NewReader("id,duration,name\na,10,A\nid,duration,available_from\nb,10,2999-01-01\n"))
-	require.NoError(t, err)
-	known.Bug(t, "should have 1 item", func(t require.TestingT) { require.Len(t, read.Rows, 1) })
+	for _, joined := range []string{
+		"id,duration,name\na,10,A\nid,duration,available_from\nb,10,2999-01-01\n",
+		"id,source,name\na,a.mp4,A\nSource,ID,Available From\nb.mp4,b,2999-01-01\n",
+	} {
+		_, err := catalog.Read(strings.NewReader(joined))
+		require.ErrorContains(t, err, "line 3: this is another header")
+	}
+	for _, harmless := range []string{
+		"id,duration,name\na,10,A\nid,duration,name\nb,10,B\n",
+		"id,duration,language,kind\na,10,id,source\nid,10,en,film\n",
+	} {
+		rows, err := catalog.Parse(strings.NewReader(harmless))
+		require.NoError(t, err)
+		require.Len(t, rows, 2)
+	}
 }
