@@ -23,6 +23,7 @@ type View struct {
 	settings map[string][]byte
 	db       sweep
 	walks    sweep // further cursors, for listing keys
+	switches sweepPastPins
 }
 
 // View must be closed.
@@ -48,11 +49,34 @@ func (l *Ledger) View() (_ *View, err error) {
 	if err != nil {
 		return nil, errors.Join(err, v.db.close())
 	}
+	v.switches, err = newSweepPastPins(l.db)
+	if err != nil {
+		return nil, errors.Join(err, v.db.close(), v.walks.close())
+	}
 	return v, nil
 }
 
+// sweepPastPins walks every switch but the pins, of which each title that was ever withdrawn has left one.
+type sweepPastPins struct{ before, after cursor }
+
+func newSweepPastPins(db store) (s sweepPastPins, err error) {
+	pinsEnd := switchKey(WarmPrefix)
+	pinsEnd[len(pinsEnd)-1]++
+	s.before, err = db.open([]byte{spaceSwitch}, switchKey(WarmPrefix))
+	if err != nil {
+		return s, err
+	}
+	s.after, err = db.open(pinsEnd, []byte{spaceSwitch + 1})
+	if err != nil {
+		return s, errors.Join(err, s.before.close())
+	}
+	return s, nil
+}
+
+func (s sweepPastPins) close() error { return errors.Join(s.before.close(), s.after.close()) }
+
 // Close reports any error that ended a walk early.
-func (v *View) Close() error { return errors.Join(v.db.close(), v.walks.close()) }
+func (v *View) Close() error { return errors.Join(v.db.close(), v.walks.close(), v.switches.close()) }
 
 // Setting is Ledger.Setting at the view's moment.
 func (v *View) Setting(name string) (value []byte, isSet bool) {
@@ -129,12 +153,14 @@ func (v *View) Credentials() (merge.Credentials, error) {
 	for name := range v.settings {
 		decided[name] = max(decided[name], 1)
 	}
-	for key := range keysOf(v.walks[spaceSwitch]) {
-		value, _, err := v.db.get(key)
-		if err != nil {
-			return nil, err
+	for _, switches := range []cursor{v.switches.before, v.switches.after} {
+		for key := range keysOf(switches) {
+			value, _, err := v.db.get(key)
+			if err != nil {
+				return nil, err
+			}
+			decided[string(key[1:])] = member.LogIndex((&fields{rest: value}).number())
 		}
-		decided[string(key[1:])] = member.LogIndex((&fields{rest: value}).number())
 	}
 	credentials := merge.Credentials{}
 	for _, name := range slices.Sorted(maps.Keys(decided)) {
