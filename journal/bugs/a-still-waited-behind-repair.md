@@ -7,3 +7,4 @@
 - **Not done:** suspending background work while a still is made. A crawler of thumbnails could then stop repair.
 - **Test:** `TestAStillRanksBetweenPlaybackAndBackgroundWork`.
 - **Cost:** By Linux's weights, a still takes 10% of a core that it shares with playback, where it took 1.4%. That was not measured.
+- **Checked since:** whether stills can now starve repair. A second copy is made by the node itself, which ranks above them. Only a segment that lost both copies needs an encoder, which keeps a share of the CPU. With twelve clients asking for posters without a pause, on three busy cores, three nodes made eight such segments again within 26 s of their restart.
