@@ -29,3 +29,17 @@ That commit and 711b1336 ran in turn, three times each, with the same command an
 | CPU of the whole run | 176, 177 and 184 s | 187, 191 and 202 s |
 
 Nobody was refused or stalled. The fixes cost about 8% of CPU, which was not traced. The slower commit fits the log's second sync, and will be slower still on a disk whose syncs are. Real video was not timed.
+
+Commit c0aef7c0, timed in the same way, had a cold p50 of 251 to 254 ms against 250 to 254, and took 190 to 193 s of CPU against 180 to 193.
+
+### Real video
+Each trial was `capacity --ramp 45s --duration 55s --seed 2 --trials 1` of `test/capacity`, on 24 of 32 cores, with the builds in turn. `--viewers 13.85` gives 31.6 viewers, and `--viewers 12.5` gives 27.8. A trial passes at 70% of the bitrate.
+
+| viewers | build | bitrate in each trial | |
+|---|---|---|---|
+| 31.6 | f6e34e0 | **59**, 76, **69**% | |
+| | c0aef7c0 | **62**, **60**, **69**% | One trial refused two viewers. |
+| 27.8 | f6e34e0 | 84, **65**, 85, 86% | In the failed trial the cores waited 87 s for the host, and otherwise 10 s at most. |
+| | df1b007b | 78, **61**, 89, 80% | In the failed trial they waited 47 s, and otherwise 15 s at most. |
+
+So the headline of 31.6 viewers held for neither build. The fixes may cost a few points of bitrate, which is less than trials differ by.
