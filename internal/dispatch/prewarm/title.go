@@ -59,6 +59,7 @@ type offer struct {
 // follow makes t a title's revision, from the beginning if that is another one.
 func (t *title) follow(row *media.Title) {
 	t.Availability = row.Availability
+	t.Protection = "" // warming needs no keys, and those of a million titles take gigabytes
 	if t.id == row.ID {
 		return
 	}
