@@ -615,3 +615,31 @@ func TestOneImportGivesANewFileSeveralTitlesThatAnOperatorMeant(t *testing.T) {
 		assert.Equal(t, 2, s.must(api.Catalog{Replace: true, DryRun: true}, head+rows).Added, rows)
 	}
 }
+
+// These are dry runs, in which neither row can be committed before the other is judged.
+func TestOneImportGivesAFileToAFilmAndToASecondTitleWithDates(t *testing.T) {
+	const head = "id,source,name,available_from,available_until\n"
+	for _, own := range []string{",", "2998-01-01,"} {
+		s := newShelf(t, map[string]string{"/library/pier.mp4": "film"})
+		rows := "pier,/library/pier.mp4,pier," + own + "\nfest,/library/pier.mp4,At the festival,,2997-01-01\n"
+		assert.Equal(t, 2, s.must(api.Catalog{DryRun: true}, head+rows).Added, own)
+	}
+	for _, dates := range []string{",2999-01-01", "2999-01-01,"} {
+		s := newShelf(t, map[string]string{"/v1/pier.mp4": "film", "/v2/pier.mp4": "new cut"})
+		s.must(api.Catalog{}, head+"pier,/v1/pier.mp4,pier,,\n")
+		s.must(api.Catalog{}, head+"fest,/v1/pier.mp4,,"+dates+"\n")
+		rows := "pier,/v2/pier.mp4,pier,,\nfest,/v2/pier.mp4,," + dates + "\n"
+		assert.Equal(t, 2, s.must(api.Catalog{Replace: true, DryRun: true}, head+rows).Replaced, dates)
+	}
+	for _, other := range []string{"The Pier,2999-01-01,", "The Pier,,2001-01-01", "pier,,2999-01-01", ",,2999-01-01"} {
+		s := newShelf(t, map[string]string{"/library/pier.mp4": "film"})
+		rows := "pier,/library/pier.mp4,pier,,\ncms,/library/pier.mp4," + other + "\n"
+		assert.Equal(t, 1, s.must(api.Catalog{DryRun: true}, head+rows).Added, other)
+	}
+}
+
+func TestALicencesEndReachesAListedRowOfTheSameImport(t *testing.T) {
+	s := newShelf(t, map[string]string{"/library/pier.mp4": "film"})
+	result := s.must(api.Catalog{DryRun: true}, "id,source,name,available_until\npier,/library/pier.mp4,pier,\ncms,/library/pier.mp4,The Pier,2999-01-01\n")
+	known.Bug(t, "Not equal", func(t require.TestingT) { require.Equal(t, 1, result.Added) })
+}

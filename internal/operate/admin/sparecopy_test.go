@@ -46,3 +46,12 @@ func TestASpareCopyRefusesNoImportThoughItsPathIsAsLikely(t *testing.T) {
 	_, err := s.try(api.Catalog{DryRun: true}, s.scan("/library/")) // in which neither row is committed first
 	known.Bug(t, "its subtitles are not at the new place", func(t require.TestingT) { require.NoError(t, err) })
 }
+
+func TestATitleFollowsItsSubtitlesThoughABareCopysPathIsLikelier(t *testing.T) {
+	s := newShelf(t, map[string]string{"/library/films/a.mp4": "film", "/library/films/a.de.srt": "words"})
+	s.must(api.Catalog{}, s.scan("/library/"))
+	s.files["/library/backup/a.mp4"] = "film"
+	s.rename("/films/", "/films/drama/")
+	s.must(api.Catalog{SkipBad: true}, s.scan("/library/"))
+	assert.Equal(t, "/library/films/drama/a.mp4", s.filesOf("films-a").Live.Plan.Source.Location)
+}

@@ -1,10 +1,13 @@
 package catalog
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
 	"strings"
+
+	"github.com/wick-cluster/wick/internal/media"
 )
 
 type column int
@@ -103,17 +106,27 @@ func readHeader(line string, number int, separator rune) *header {
 	return h
 }
 
-// isAnother reports whether a row is a header itself, as where two catalogues were joined.
-func (h *header) isAnother(cells []string) bool {
-	names := func(c column) bool {
-		return slices.ContainsFunc(cells, func(cell string) bool { return strings.EqualFold(cell, columnNames[c]) })
-	}
-	id := h.cell(cells, columnID)
-	if !slices.ContainsFunc(columnNames[:], func(name string) bool { return strings.EqualFold(id, name) }) {
+// isAnother reports whether a row is a different header, as where two catalogues were joined. The join may have
+// spoiled its line: with a byte order mark before a quotation mark, or with the last row of a file that had no final
+// newline, which is then glued to the first heading. The id is the row's, or empty if none could be read.
+func (h *header) isAnother(rec record, id media.TitleID) bool {
+	isHeading := slices.ContainsFunc(columnNames[:], func(name string) bool { return strings.EqualFold(string(id), name) })
+	if id != "" && !isHeading {
 		return false
 	}
-	describesMedia := names(columnDuration) || names(columnSource)
-	return names(columnID) && describesMedia
+	line := cmp.Or(rec.text, strings.Join(rec.cells, string(h.separator)))
+	cells := strings.Split(strings.ToLower(line), string(h.separator))
+	for i, cell := range cells {
+		cells[i] = trim(strings.ReplaceAll(cell, `"`, ""))
+	}
+	if strings.HasSuffix(strings.Join(unpadded(cells), ","), strings.Join(h.cells[:h.width], ",")) {
+		return false
+	}
+	names := func(whole, glued column) bool {
+		endsInIt := func(cell string) bool { return strings.HasSuffix(cell, columnNames[glued]) }
+		return slices.Contains(cells, columnNames[whole]) && slices.ContainsFunc(cells, endsInIt)
+	}
+	return names(columnID, columnSource) || names(columnSource, columnID) || names(columnID, columnDuration) || names(columnDuration, columnID)
 }
 
 func (h *header) has(c column) bool { return h.place[c] >= 0 }

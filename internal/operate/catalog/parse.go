@@ -51,10 +51,11 @@ func Read(r io.Reader) (c Catalogue, err error) {
 		c.Notes = []string{c.IgnoredColumns}
 	}
 	for rec := range h.records(body) {
-		if h.isAnother(rec.cells) {
+		row, err := p.row(rec)
+		if h.isAnother(rec, row.ID) {
 			return Catalogue{}, lineError(rec.line, errSecondHeader)
 		}
-		if row, err := p.row(rec); err != nil {
+		if err != nil {
 			c.Bad = append(c.Bad, Problem{Line: rec.line, ID: row.ID, Cause: err.Error()})
 		} else {
 			c.Rows = append(c.Rows, row)
@@ -102,6 +103,7 @@ type record struct {
 	line  int
 	cells []string
 	err   error
+	text  string // the first line of a row that could not be cut
 }
 
 var (
@@ -151,7 +153,7 @@ func (h *header) untilStrayQuote(text string, above int, buffer *bufio.Reader, y
 			err = errHoldsRow
 		}
 		if err != nil {
-			if !yield(record{line: line(), err: err}) {
+			if !yield(record{line: line(), err: err, text: first}) {
 				return 0
 			}
 			return min(len(text), start+len(first)+1)
@@ -189,7 +191,15 @@ func (h *header) skips(cells []string) bool {
 	if blankOrComment && !slices.ContainsFunc(cells[1:], filled) {
 		return true
 	}
-	return slices.EqualFunc(cells, h.cells, strings.EqualFold)
+	return slices.EqualFunc(unpadded(cells), h.cells[:h.width], strings.EqualFold)
+}
+
+// unpadded drops the empty cells at the end of a row.
+func unpadded(cells []string) []string {
+	for len(cells) > 0 && cells[len(cells)-1] == "" {
+		cells = cells[:len(cells)-1]
+	}
+	return cells
 }
 
 func newReader(text io.Reader, separator rune) *csv.Reader {

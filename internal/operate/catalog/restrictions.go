@@ -52,7 +52,7 @@ type ignoredColumn struct {
 	isRestriction, isState, isTime, isNumber bool
 	// "For ever" restricts nothing in an expiry or a scope. "Never" restricts only in an opening, which says when playing begins.
 	isExpiry, isScope, isOpening bool
-	// saysIfItPlays is true of a state or a start, such as "published", but not of history, such as "last published".
+	// saysIfItPlays is true of a state or a start, such as "published", but not of "last published" or "DVD release".
 	saysIfItPlays bool
 }
 
@@ -87,7 +87,7 @@ func (c *ignoredColumn) interpret(heading string) {
 	endsBar := isEnd && isBar
 	c.isExpiry, c.isOpening = isEnd && !isBar, endsBar || c.dates == startDate
 	isStateOrStart := c.isState || c.dates == startDate
-	c.saysIfItPlays = isStateOrStart && !c.isExpiry && !strings.HasPrefix(heading, "last")
+	c.saysIfItPlays = isStateOrStart && !c.isExpiry && playHeading.MatchString(heading)
 	c.isScope = scopeHeading.MatchString(heading)
 }
 
@@ -123,7 +123,7 @@ func (c *ignoredColumn) restricts(cell string, now time.Time) bool {
 		return true
 	case c.dates == startDate && undecidedDate.MatchString(strings.ToLower(cell)):
 		return true
-	case c.saysIfItPlays && strings.EqualFold(cell, "never"):
+	case c.saysIfItPlays && len(cell) <= maxStateLength && vagueRefusal.MatchString(spaced(cell)):
 		return true
 	case endOfTime.MatchString(cell):
 		return !c.isExpiry

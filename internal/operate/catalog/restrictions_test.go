@@ -250,3 +250,50 @@ func TestTheRowsBelowASecondHeaderAreNotReadUnderTheFirst(t *testing.T) {
 		require.Len(t, rows, 2)
 	}
 }
+
+func TestASecondHeaderIsFoundThoughItsLineIsSpoiled(t *testing.T) {
+	for _, joined := range []string{
+		"id,source,name\na,a.mp4,A" + "id,source,available_from\nb,b.mp4,2999-01-01\n",
+		"id,source,name\na,a.mp4," + "Source,ID,available_from\nb.mp4,b,2999-01-01\n",
+		"id,source,name\na,a.mp4,\"A\"" + "id,source,available_from\nb,b.mp4,2999-01-01\n",
+		"id,source,name\na,a.mp4,\"A\"" + "\"id\",\"source\",\"available_from\"\nb,b.mp4,2999-01-01\n",
+		"id,source,name\na,a.mp4,A\n# the end" + "id,source,available_from\nb,b.mp4,2999-01-01\n",
+		"id,source,name\na,a.mp4,A\n" + "\ufeff\"id\",\"source\",\"available_from\"\r\nb,b.mp4,2999-01-01\n",
+	} {
+		_, err := catalog.Read(strings.NewReader(joined))
+		assert.ErrorContains(t, err, "this is another header", joined)
+	}
+}
+
+func TestARepeatOfTheHeaderSpoilsNoMoreThanItsOwnLine(t *testing.T) {
+	for between, bad := range map[string]int{
+		"id,source,name,":                    0,
+		"\ufeff\"id\",\"source\",\"name\"":   1,
+		"c,c.mp4,C" + "ID,Source,Name":       1,
+		"c,c.mp4,Madrid, an open source":     1,
+		"c,c.mp4,The \"Source\" of the Nile": 1,
+	} {
+		read, err := catalog.Read(strings.NewReader("id,source,name\na,a.mp4,A\n" + between + "\nb,b.mp4,B\n"))
+		require.NoError(t, err, between)
+		assert.Len(t, read.Rows, 2, between)
+		assert.Len(t, read.Bad, bad, between)
+	}
+}
+
+func TestAVagueRefusalRestrictsOnlyUnderAHeadingAboutPlaying(t *testing.T) {
+	for _, column := range []string{
+		"dvd_release=never", "theatrical_release=never", "released_on_dvd=never", "broadcast=never", "cinema_release=postponed",
+		"backup_status=never", "sync_status=Never", "start_over=never",
+		"dmca_claim_status=denied", "transcode_job_status=terminated", "appeal_status=denied",
+	} {
+		assert.NoError(t, readColumn(column), column)
+	}
+	for _, column := range []string{"Publish Date (UTC)=Never", "licence_status=terminated", "rights_status=Denied", "vod_release=postponed", "store_status=delisted"} {
+		assert.ErrorContains(t, readColumn(column), "looks like a restriction", column)
+	}
+}
+
+func TestAnOriginalThatNeedsNoLicenceRefusesNothing(t *testing.T) {
+	err := readColumn("licensed=no")
+	known.Bug(t, "looks like a restriction", func(t require.TestingT) { require.NoError(t, err) })
+}

@@ -91,7 +91,8 @@ func (r *Import) passOverLate(f *finding, state *ledger.TitleState) error {
 }
 
 // comingClaimant gives a title that an operator's row gives a listed row's file, and that will keep it from viewers
-// in some way that the listed row would not. If the operator has named that row too, both titles are meant.
+// in some way that the listed row would not. Both titles are meant if the operator has named the listed row too, or if
+// they share a master already. So they are if the other has a name of its own, and merely an end that is yet to come.
 func (r *Import) comingClaimant(f *finding, state *ledger.TitleState) (media.TitleID, error) {
 	others := r.chosenAt[media.PlaceID(f.location)]
 	if len(others) == 0 || !f.Listed || !f.HasListedName() || f.same != nil {
@@ -106,11 +107,20 @@ func (r *Import) comingClaimant(f *finding, state *ledger.TitleState) (media.Tit
 		if slices.ContainsFunc(present, func(o owners.Owner) bool { return o.ID == row.ID }) { // claimants judges it
 			continue
 		}
+		files, err := r.Ledger.FilesOf(row.ID)
+		if err != nil {
+			return "", ownError{err}
+		} else if f.sharesMasterWith(files.Live) {
+			continue
+		}
 		other, err := r.Ledger.TitleState(row.ID)
 		if err != nil {
 			return "", ownError{err}
 		}
 		next := &media.Title{ID: other.Next, Plan: *f.plan, Availability: r.availabilityAfter(row, &other)}
+		if row.HasName && row.Name != f.Name && next.Until > media.DateOf(time.Now()) {
+			next.Until = 0
+		}
 		owner := owners.Owner{TitleFiles: ledger.TitleFiles{ID: row.ID, Revisions: []*media.Title{next}}}
 		if next.Held == "" || r.Stage { // with Stage, the listed row's title is held too
 			owner.Live = next
@@ -120,6 +130,11 @@ func (r *Import) comingClaimant(f *finding, state *ledger.TitleState) (media.Tit
 		}
 	}
 	return "", nil
+}
+
+// sharesMasterWith reports whether the row's title, as it is now, has the same film as a revision of another.
+func (f *finding) sharesMasterWith(other *media.Title) bool {
+	return f.seen != nil && other != nil && other.Plan.Source != nil && f.seen.SameContent(other.Plan.Source)
 }
 
 // afterItsRow gives an owner the dates that its chosen row is about to set.
@@ -213,7 +228,11 @@ func (r *Import) hasLikelierRow(ctx context.Context, f *finding, l loser, losers
 		if suitsAnother || isInUse {
 			continue
 		}
-		if there, err := r.Sources.Recognize(ctx, f.plan.Source, other, false); err == nil && !there.Unknown {
+		there, err := r.Sources.Recognize(ctx, f.plan.Source, other, false)
+		if err != nil || there.Unknown {
+			continue
+		}
+		if _, err := r.moveTo(ctx, &finding{location: other}, &there.Record, l.revision, l.owner.TitleFiles); err == nil { // subtitles and dubs are there too
 			return true
 		}
 	}
@@ -277,6 +296,7 @@ func (r *Import) notePassed(c *change, f *finding, state *ledger.TitleState) err
 			c.Changes = append(c.Changes, api.Change{ID: string(owner.ID), Outcome: api.Updated})
 		}
 	case f.passed.isComing:
+		note += " To have both titles, " + bothTitles + "."
 	case owner.ID == r.forgotten[f.ID]:
 		note = fmt.Sprintf("%q is passed over: it may be the file of title %s, which was deleted. If it is not, import a row with an id of your own.", file, owner.ID)
 	case len(owner.Revisions) == 0:

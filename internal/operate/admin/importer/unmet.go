@@ -15,6 +15,9 @@ import (
 // A row that is passed over changes no title's values or media. If it asks for such a change it is a bad row, or
 // the import would report success for something that it has not done.
 
+// bothTitles is how a row that looks listed gets a title beside that of another row with its file.
+const bothTitles = `import this row once with no "name"`
+
 // checkUnmet fails if a row that is passed over asks for something that nobody would get, and says how to get it.
 func (r *Import) checkUnmet(f *finding, state *ledger.TitleState) error {
 	id, file := f.passed.owner.ID, source.Redact(f.location)
@@ -28,6 +31,8 @@ func (r *Import) checkUnmet(f *finding, state *ledger.TitleState) error {
 			`to make it the master, import a row with no "name", or else remove the row or the file`, file, id)
 	case state.Current != nil && changesOwnTitle:
 		return fmt.Errorf("%q is not its master: to withdraw it, or give it dates or keys, import a row with its present source", file)
+	case f.passed.isComing && r.dropsRestriction(f, ownerState):
+		return fmt.Errorf("%q is a file of title %s, by another row: remove this row, or to have both titles, %s", file, id, bothTitles)
 	case r.dropsRestriction(f, ownerState):
 		return fmt.Errorf("%q is a file of title %s: to withdraw that, or give it dates or keys, import a row with that id and its present source", file, id)
 	case len(f.passed.owner.Revisions) == 0:
