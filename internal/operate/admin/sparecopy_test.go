@@ -55,3 +55,13 @@ func TestATitleFollowsItsSubtitlesThoughABareCopysPathIsLikelier(t *testing.T) {
 	s.must(api.Catalog{SkipBad: true}, s.scan("/library/"))
 	assert.Equal(t, "/library/films/drama/a.mp4", s.filesOf("films-a").Live.Plan.Source.Location)
 }
+
+func TestAFilmWithNoSubtitlesIsFollowedIntoASubfolderThoughItHasACopy(t *testing.T) {
+	s := newShelf(t, map[string]string{"/library/films/a.mp4": "film"})
+	s.must(api.Catalog{}, s.scan("/library/"))
+	s.files["/library/backup/a.mp4"] = "film"
+	s.rename("/films/", "/films/drama/")
+	s.must(api.Catalog{}, s.scan("/library/"))
+	location := s.filesOf("films-a").Live.Plan.Source.Location
+	known.Bug(t, "/library/backup/a.mp4", func(t require.TestingT) { require.Equal(t, "/library/films/drama/a.mp4", location) })
+}
