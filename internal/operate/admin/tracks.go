@@ -62,7 +62,7 @@ func (h *trackHandler) addTrack(r *http.Request, request api.NewTrack) (api.Trac
 		}
 		return revise.Add(current, &probed, labels)
 	})
-	result.Notes = slices.Concat(notes, revise.Overwritten(film, &probed), result.Notes)
+	result.Notes = slices.Concat(notes, revise.Overwritten(film, &probed), revise.Doubts(film, &probed, labels), result.Notes)
 	return result, err
 }
 

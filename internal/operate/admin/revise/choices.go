@@ -130,7 +130,7 @@ func (r *replacement) successor(old entry) int {
 	}
 	byContent, byOrigin := slices.IndexFunc(r.found.tracks, hasItsContent), -1
 	if dub, isCorrected := r.onDisk.otherDubAt(r.was, old); isCorrected {
-		if heir, ok := r.was.correct(old, r.onDisk, dub).heirs[old.Rendition]; ok {
+		if heir, ok := r.onDisk.correct(dub, r.was.layoutOf(old)).heirs[old.Rendition]; ok {
 			byOrigin = r.found.find(heir)
 		}
 	} else if r.sameMaster || !r.was.isInMaster(old) {

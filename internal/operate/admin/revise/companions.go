@@ -68,6 +68,7 @@ func audioPart(r *recipe.Recipe, n int) string {
 
 // unwanted is the plan's Unwanted, with each track that a listed dub's recipe has and the list lacks. Those are removals
 // too, but releases up to cluster version 7 recorded them under numbers that counted passed AC-3.
+// It has those dubs' layouts too.
 func (l *list) unwanted() []string {
 	all := slices.Clone(l.base.Unwanted)
 	for _, e := range l.tracks {
@@ -81,6 +82,7 @@ func (l *list) unwanted() []string {
 				all = append(all, c.asUnwanted())
 			}
 		}
+		all = withLayout(all, l.companion(e).file(), l.layoutOf(e))
 	}
 	return all
 }
@@ -128,7 +130,7 @@ func UnnotedRemovals(revisions []*media.Title) (items []string) {
 			}
 		}
 	}
-	return items
+	return append(items, unnotedLayouts(revisions, items)...)
 }
 
 // foundAt reports whether the list has a track that an import found at a path.
@@ -138,6 +140,12 @@ func (l *list) foundAt(path string) bool {
 
 // Wanted drops from a probe's plan the tracks that an operator has removed from the title, or has added to it.
 func Wanted(old *media.Title, probed media.Plan) media.Plan {
+	plan, _ := wanted(old, probed)
+	return plan
+}
+
+// wanted also has notes on the choices that a corrected dub leaves in doubt.
+func wanted(old *media.Title, probed media.Plan) (_ media.Plan, notes []string) {
 	was, found := listOf(old), listOfPlan(&probed)
 	var added []companion
 	for _, e := range was.tracks {
@@ -145,10 +153,18 @@ func Wanted(old *media.Title, probed media.Plan) media.Plan {
 			added = append(added, was.companion(e))
 		}
 	}
-	if len(old.Plan.Unwanted)+len(added) == 0 {
-		return probed
+	unwanted := was.unwanted()
+	found.base.Unwanted = unwanted
+	isCorrectedOut := func(e entry, before layout) bool {
+		c := found.correct(e, before)
+		found.noteCorrection(e, c)
+		for _, note := range c.notes {
+			if !slices.Contains(notes, note) {
+				notes = append(notes, note)
+			}
+		}
+		return slices.Contains(c.out, e.Rendition)
 	}
-	found.base.Unwanted = was.unwanted()
 	found.leaveOut(func(e entry) bool {
 		own := found.companion(e)
 		oldDub, isCorrected := was.otherDubAt(found, e)
@@ -162,32 +178,36 @@ func Wanted(old *media.Title, probed media.Plan) media.Plan {
 		case !isImported && slices.ContainsFunc(added, func(c companion) bool { return c.content == own.content }):
 			return true
 		case isCorrected:
-			c := was.correct(oldDub, found, e)
-			found.base.Unwanted = withItems(found.base.Unwanted, c.unwanted)
-			return slices.Contains(c.out, e.Rendition)
+			return isCorrectedOut(e, was.layoutOf(oldDub))
 		case isImported:
 			return false
 		case slices.ContainsFunc(added, func(c companion) bool { return c.path == own.path }):
 			return false // see corrects
 		}
-		return found.wasRemoved(e, found.base.Unwanted)
-	})
-	return found.plan()
-}
-
-func withItems(unwanted, more []string) []string {
-	for _, item := range more {
-		if !slices.Contains(unwanted, item) {
-			unwanted = append(slices.Clip(unwanted), item)
+		if before, isNoted := lastLayout(unwanted, own.file()); isNoted && e.isDub() {
+			return isCorrectedOut(e, before) || found.wasRenamed(e, unwanted)
 		}
+		return found.wasRemoved(e, unwanted) || found.wasRenamed(e, unwanted)
+	})
+	if len(old.Plan.Unwanted)+len(added) == 0 {
+		return probed, notes
 	}
-	return unwanted
+	return found.plan(), notes
 }
 
-// wasRemoved goes by content only if no file is left at the removed track's path, since two dubs may be alike.
+// wasRenamed reports whether a removed track has this content, and no file is left at its path. Two dubs may be alike.
+func (l *list) wasRenamed(e entry, unwanted []string) bool {
+	own := l.companion(e)
+	return slices.ContainsFunc(unwanted, func(item string) bool {
+		removed := companionIn(item)
+		return removed.content == own.content && removed.file() != own.file() && !l.foundAt(removed.path)
+	})
+}
+
+// wasRemoved goes by a track's path. It serves for subtitles, and for a dub whose layout was never noted.
 //
-// A dub's numbers hold only for the content that they were noted with. If none of the removals at its path has its
-// content, then nothing tells which of its tracks they meant, and all stay out.
+// If none of the removals at a dub's path has its content, then nothing tells which of its tracks they meant, and all
+// stay out.
 func (l *list) wasRemoved(e entry, unwanted []string) bool {
 	own := l.companion(e)
 	digest, _, _ := strings.Cut(own.content, "#")
@@ -200,13 +220,8 @@ func (l *list) wasRemoved(e entry, unwanted []string) bool {
 			return item == l.oldUnwanted(e)
 		}
 		removed := companionIn(item)
-		switch {
-		case removed.content == own.content && !l.foundAt(removed.path): // it was renamed
-			return true
-		case !e.isDub():
+		if isNumbered || !e.isDub() {
 			return removed.path == own.path
-		case isNumbered:
-			return removed == own
 		}
 		return removed.file() == own.file()
 	})

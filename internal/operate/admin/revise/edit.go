@@ -90,7 +90,10 @@ func Add(old *media.Title, probed *media.Plan, given Labels) (_ media.Plan, adde
 		for _, r := range added {
 			plan.Track(r).Default = false // a file's own word does not change what viewers get unasked
 		}
-		plan, added = supersede(&plan, imported, added)
+		plan, added, err = supersede(&plan, imported, added)
+		if err != nil {
+			return plan, nil, err
+		}
 	}
 
 	// A file may hold several mixes or languages, or forced cues beside the rest. The labels are for its first track.
@@ -188,11 +191,15 @@ func Remove(old *media.Title, r media.Rendition) (_ media.Plan, removed []media.
 	}
 	from = max(from, l.find(r))
 	l.base.Unwanted = slices.Clone(l.base.Unwanted)
+	first := l.tracks[from]
 	for _, e := range l.tracks[from:to] {
 		removed = append(removed, e.Rendition)
 		if c := l.companion(e); c != (companion{}) {
 			l.base.Unwanted = append(l.base.Unwanted, c.asUnwanted())
 		}
+	}
+	if first.isDub() {
+		l.base.Unwanted = withLayout(l.base.Unwanted, l.companion(first).file(), l.layoutWithout(first))
 	}
 	l.tracks = slices.Delete(l.tracks, from, to)
 	l.replaceLostDefault(&old.Plan)

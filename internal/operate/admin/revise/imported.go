@@ -1,6 +1,7 @@
 package revise
 
 import (
+	"errors"
 	"path"
 	"slices"
 
@@ -61,23 +62,29 @@ func (l *list) isUpToDate(imported []entry, probed *media.Plan) bool {
 
 // supersede removes an imported file's tracks from a plan, and gives their labels to the added ones. Of those, it
 // keeps and returns the ones that an operator had not removed from the old file.
-func supersede(plan *media.Plan, old []entry, added []media.Rendition) (media.Plan, []media.Rendition) {
+func supersede(plan *media.Plan, old []entry, added []media.Rendition) (media.Plan, []media.Rendition, error) {
 	l := listOfPlan(plan)
 	if len(old) == 0 {
-		return l.plan(), added
+		return l.plan(), added, nil
 	}
 	l.base.Unwanted = l.unwanted()
 	oldTrack, newTrack := l.tracks[l.find(old[0].Rendition)], l.tracks[l.find(added[0])]
 	var c correction
 	if oldTrack.isDub() && newTrack.isDub() {
-		c = l.correct(oldTrack, l, newTrack)
+		c = l.correct(newTrack, l.layoutOf(oldTrack))
 	} else {
 		c = l.correctSubtitles(old, added)
 	}
-	if len(c.out) == len(added) { // the operator has asked for something
-		c.out, c.unwanted = nil, nil
+	switch {
+	case len(c.out) < len(added):
+		if newTrack.isDub() {
+			l.noteCorrection(newTrack, c)
+		}
+	case newTrack.isDub() && len(l.mixesOf(newTrack)) > 1:
+		return media.Plan{}, nil, errors.New("each of its mixes may be one that you removed: tag their languages, or add a file with only the one that you want")
+	default: // the operator has asked for just this
+		c.out = nil
 	}
-	l.base.Unwanted = withItems(l.base.Unwanted, c.unwanted)
 	for _, e := range old {
 		was := l.companion(e)
 		if was.file() != l.companion(newTrack).file() { // the new file's removal would not keep this one out
@@ -97,7 +104,23 @@ func supersede(plan *media.Plan, old []entry, added []media.Rendition) (media.Pl
 		return isOld || slices.Contains(c.out, listed.Rendition)
 	})
 	l.replaceLostDefault(plan)
-	return l.plan(), slices.DeleteFunc(slices.Clone(added), func(r media.Rendition) bool { return slices.Contains(c.out, r) })
+	return l.plan(), slices.DeleteFunc(slices.Clone(added), func(r media.Rendition) bool { return slices.Contains(c.out, r) }), nil
+}
+
+// Doubts has notes on the removals and labels that are in doubt, if the probed file replaces an imported dub.
+func Doubts(title *media.Title, probed *media.Plan, given Labels) []string {
+	was := listOf(title)
+	plan, old := was.plan(), was.importedFrom(probed, given)
+	added, err := plan.Attach(probed)
+	if err != nil || len(old) == 0 || !old[0].isDub() || added[0].Kind() != media.Audio {
+		return nil
+	}
+	l := listOfPlan(&plan)
+	c := l.correct(l.tracks[l.find(added[0])], was.layoutOf(old[0]))
+	if len(c.out) == len(added) { // see supersede
+		return nil
+	}
+	return c.notes
 }
 
 // inherit gives a track the labels of the one that it replaces, unless only its own file knows the language.

@@ -2,166 +2,260 @@ package revise
 
 import (
 	"bytes"
+	"cmp"
+	"fmt"
 	"slices"
 	"strings"
 
 	"github.com/wick-cluster/wick/internal/media"
 )
 
-// A dub's file may hold several mixes, such as French and German. Once it is corrected, their numbers mean nothing:
-// French may have gained a 5.1, or Spanish may have come between the two. So each old mix has an heir among the new
-// ones, which is found by what the file says of them. The heir takes over its labels, or its removal.
+// Once a dub's file is corrected, the numbers of its mixes mean nothing: French may have gained a 5.1, or Spanish may
+// have come between French and German. So an old mix has an heir among the new ones only where the file leaves no
+// choice. The heir takes over its labels, or its removal. Any other new mix stays out if it may be a removed one.
 
-// mix is a stereo track of a file, and any 5.1 of the same sound.
-type mix struct {
-	tracks   []entry // as the recipe has them, whether they are listed or not
-	listed   []entry
-	language string // as the file gave it, or empty if that is not known
-	role     media.Role
-}
+// How much a new mix's tag says that it is an old one.
+const (
+	unlike   = iota
+	related  // as pt and pt-BR
+	namesake // the same language
+	twin     // and the same role
+)
 
-// shown is the language that viewers are told, which may be an operator's.
-func (m mix) shown() string {
-	if len(m.listed) == 0 {
-		return ""
+func likeness(old, now mix) int {
+	isSame := now.Language == old.Language || now.Language == old.Shown
+	switch {
+	case now.Language == "":
+		return unlike
+	case isSame && now.Role == old.Role:
+		return twin
+	case isSame:
+		return namesake
+	case areRelated(now.Language, old.Language), areRelated(now.Language, old.Shown):
+		return related
 	}
-	return m.listed[0].Language
+	return unlike
 }
 
-func (m mix) lacks(e entry) bool {
-	return !slices.ContainsFunc(m.listed, func(listed entry) bool { return listed.InRecipe() == e.InRecipe() })
+func areRelated(a, b string) bool {
+	a, _, _ = strings.Cut(a, "-")
+	b, _, _ = strings.Cut(b, "-")
+	return a != "" && a == b
 }
 
-// mixesOf gives those of a dub's file.
-func (l *list) mixesOf(dub entry) (mixes []mix) {
-	r := l.recipeOf(dub)
-	if r == nil {
-		return nil
+// contradicts reports whether two deliveries give one place different languages. Either may be wrong.
+func contradicts(old, now mix) bool {
+	return old.Language != "" && now.Language != "" && likeness(old, now) == unlike
+}
+
+// succession compares the mixes of two deliveries.
+type succession struct {
+	old   layout
+	now   []mix
+	heirs []int // each old mix's place among the new ones, or -1
+}
+
+func successionOf(old, now layout) succession {
+	s := succession{old, now.Mixes, slices.Repeat([]int{-1}, len(old.Mixes))}
+	if old.isSameFile(now) || s.keepTheirPlaces() {
+		for i := range s.heirs {
+			s.heirs[i] = i
+		}
+		return s
 	}
-	for n, audio := range r.AudioTracks {
-		if n == 0 || !audio.Surround {
-			mixes = append(mixes, mix{language: audio.Language, role: audio.Role})
-		}
-		m := &mixes[len(mixes)-1]
-		m.tracks = append(m.tracks, entry{Track: media.Track{Rendition: media.Audio.Track(n)}, file: dub.file})
-		at := slices.IndexFunc(l.tracks, func(e entry) bool { return e.file == dub.file && e.InRecipe() == media.Audio.Track(n) })
-		if at < 0 {
-			continue
-		}
-		e := l.tracks[at]
-		m.listed = append(m.listed, e)
-		if m.language == "" && !e.Labelled {
-			m.language, m.role = e.Language, e.Role
+	for least := twin; least > unlike; least-- {
+		for i := range old.Mixes {
+			_, alike := s.unpaired(func(was, is int) bool { return was == i && s.likeness(was, is) >= least })
+			s.pair(s.unpaired(func(was, is int) bool { return slices.Contains(alike, is) && s.likeness(was, is) >= least }))
 		}
 	}
-	return mixes
-}
-
-// likenesses tell an old mix's heir, with the surest first. Mixes that are alike keep their order.
-var likenesses = []func(old, now mix) bool{
-	func(old, now mix) bool {
-		return now.language != "" && now.language == old.language && now.role == old.role
-	},
-	func(old, now mix) bool { return now.language != "" && now.language == old.language },
-	func(old, now mix) bool { return now.language != "" && now.language == old.shown() },
-	func(old, now mix) bool { return now.language == "" && old.language == "" },
-}
-
-// heirsOf gives each old mix's place among the new ones, or -1.
-func heirsOf(old, now []mix) []int {
-	heirs := slices.Repeat([]int{-1}, len(old))
-	if keepTheirPlaces(old, now) {
-		for i := range heirs {
-			heirs[i] = i
-		}
-		return heirs
+	was, is := s.unpaired(func(int, int) bool { return true })
+	if !slices.ContainsFunc(is, func(j int) bool { return s.now[j].Language != "" }) {
+		s.pair(was, is)
 	}
-	for _, isLike := range likenesses {
-		for i := range old {
-			for j := range now {
-				if heirs[i] < 0 && !slices.Contains(heirs, j) && isLike(old[i], now[j]) {
-					heirs[i] = j
-				}
+	return s
+}
+
+func (s succession) likeness(was, is int) int { return likeness(s.old.Mixes[was], s.now[is]) }
+
+// keepTheirPlaces reports whether the mixes are as many as before, and no tag says that one has moved.
+func (s succession) keepTheirPlaces() bool {
+	if len(s.old.Mixes) != len(s.now) {
+		return false
+	}
+	for i := range s.now {
+		for j := range s.now {
+			if s.likeness(i, j) > max(s.likeness(i, i), s.likeness(j, j)) {
+				return false
 			}
 		}
 	}
-	return heirs
+	return true
 }
 
-// keepTheirPlaces reports whether the mixes are as many as before, and nothing says that any is another.
-func keepTheirPlaces(old, now []mix) bool {
-	if len(old) == 1 && len(now) == 1 {
-		return true
-	}
-	return slices.EqualFunc(old, now, func(was, is mix) bool {
-		switch {
-		case is.language == "":
-			return true
-		case was.language != "":
-			return was.language == is.language && was.role == is.role
+// unpaired gives the old mixes with no heir and the new ones that are nobody's, as far as they match each other.
+func (s succession) unpaired(match func(was, is int) bool) (old, now []int) {
+	for i, heir := range s.heirs {
+		for j := range s.now {
+			if heir < 0 && !slices.Contains(s.heirs, j) && match(i, j) {
+				old, now = append(old, i), append(now, j)
+			}
 		}
-		liesElsewhere := slices.ContainsFunc(now, func(other mix) bool { return other.language == was.shown() })
-		return is.language == was.shown() || !liesElsewhere
-	})
+	}
+	slices.Sort(now)
+	return slices.Compact(old), slices.Compact(now)
+}
+
+// pair lets mixes that are alike keep their order, if they are as many as before.
+func (s succession) pair(old, now []int) {
+	if len(old) != len(now) {
+		return
+	}
+	for n, i := range old {
+		s.heirs[i] = now[n]
+	}
+}
+
+// mayBeRemoved reports whether a new mix may be a removed one, though it is not its heir.
+func (s succession) mayBeRemoved(j int) bool {
+	m, from := s.now[j], slices.Index(s.heirs, j)
+	for i, old := range slices.Concat(s.old.Mixes, s.old.Gone) {
+		var mayBeIt bool
+		switch {
+		case !old.Removed:
+		case from >= 0:
+			isMoreLike := likeness(old, m) > s.likeness(from, j)
+			isUntold := old.Language == "" && contradicts(s.old.Mixes[from], m)
+			mayBeIt = isMoreLike || isUntold
+		default:
+			hasHeir := i < len(s.heirs) && s.heirs[i] >= 0
+			isFound := hasHeir || s.hasNamesakeOut(old) // otherwise it may have been given any tag
+			mayBeIt = !isFound || m.Language == "" || likeness(old, m) > unlike
+		}
+		if mayBeIt {
+			return true
+		}
+	}
+	return false
+}
+
+// hasNamesakeOut reports whether a removed mix is like a new one that no wanted mix accounts for.
+func (s succession) hasNamesakeOut(removed mix) bool {
+	for j, m := range s.now {
+		from := slices.Index(s.heirs, j)
+		isWanted := from >= 0 && !s.old.Mixes[from].isOut()
+		if !isWanted && likeness(removed, m) > unlike {
+			return true
+		}
+	}
+	return false
+}
+
+// takerOfLabels gives the new mix that gets an old one's labels, or -1. With no heir, that is the first in its
+// language, unless another old mix has a claim to it.
+func (s succession) takerOfLabels(i int) int {
+	old, heir := s.old.Mixes[i], s.heirs[i]
+	if heir >= 0 && !contradicts(old, s.now[heir]) {
+		return heir
+	}
+	_, alike := s.unpaired(func(was, is int) bool { return was == i && areRelated(old.Shown, s.now[is].Language) })
+	rivals, _ := s.unpaired(func(was, is int) bool { return slices.Contains(alike, is) && s.likeness(was, is) > unlike })
+	if len(rivals) != 1 {
+		return -1
+	}
+	return slices.MaxFunc(alike, func(a, b int) int { return s.likeness(i, a) - s.likeness(i, b) })
+}
+
+// next gives the new file's layout.
+func (s succession) next(now layout) layout {
+	if s.old.isSameFile(now) {
+		return s.old
+	}
+	d := layout{Digest: now.Digest, Mixes: slices.Clone(s.now), Gone: s.old.Gone}
+	for j := range d.Mixes {
+		m := &d.Mixes[j]
+		if from := slices.Index(s.heirs, j); from >= 0 {
+			old := s.old.Mixes[from]
+			m.Removed, m.Doubted, m.NoSurround, m.NoPassed = old.Removed, old.Doubted, old.NoSurround, old.NoPassed
+		}
+		if !m.isOut() {
+			m.Doubted = s.mayBeRemoved(j)
+		}
+	}
+	for i, old := range s.old.Mixes {
+		isLost := func(language string) bool { return language != "" && language != s.now[s.heirs[i]].Language }
+		isNameless := old.Language == "" && old.Shown == "" // so its heir is only a guess
+		isGone := s.heirs[i] < 0 || isNameless || isLost(old.Language) || isLost(old.Shown)
+		if old.Removed && isGone {
+			d = d.withGone(old)
+		}
+	}
+	return d
 }
 
 // correction is what becomes of a dub's tracks once its file has been read anew.
 type correction struct {
-	heirs    map[media.Rendition]media.Rendition // from each listed old track to the first track of its mix's heir
-	out      []media.Rendition                   // the new tracks that count as removed
-	unwanted []string                            // items that say so to later imports
+	heirs map[media.Rendition]media.Rendition // from each listed old track to the first track that takes its labels
+	out   []media.Rendition                   // the new tracks that count as removed
+	next  layout
+	notes []string
 }
 
-// goneMix begins the part of an item of media.Plan.Unwanted that names a removed mix which its file no longer has.
-// Its language follows, if that is known.
-const goneMix = "#language "
-
-// correct compares an old dub's file with the one that another list has in its place. Each is given by any of its tracks.
-func (l *list) correct(oldDub entry, found *list, dub entry) correction {
-	c := correction{heirs: map[media.Rendition]media.Rendition{}}
-	old, now := l.mixesOf(oldDub), found.mixesOf(dub)
-	heirs, gone := heirsOf(old, now), found.companion(dub).file()+goneMix
-	for i, m := range old {
-		if heirs[i] < 0 && len(m.listed) == 0 {
-			c.unwanted = append(c.unwanted, gone+m.language+beforeContent)
+// correct compares a dub's file, which is given by any of its tracks, with the layout that was there before.
+func (l *list) correct(dub entry, old layout) correction {
+	now := layout{Digest: dub.file.Source.Digest, Mixes: l.mixesOf(dub)}
+	s, name := successionOf(old, now), fileName(&dub.file.Source)
+	c := correction{heirs: map[media.Rendition]media.Rendition{}, next: s.next(now)}
+	for j, m := range c.next.Mixes {
+		for _, e := range now.Mixes[j].listed {
+			if l.lacks(m, e) {
+				c.out = append(c.out, e.Rendition)
+			}
+		}
+		from := slices.Index(s.heirs, j)
+		isRetagged := from >= 0 && contradicts(old.Mixes[from], m)
+		if inDoubt := m.Doubted || isRetagged; inDoubt && m.isOut() {
+			c.notes = append(c.notes, fmt.Sprintf("Mix %d (%s) of %q is left out, since it may be one that you removed. If it is another, give it a file of its own.",
+				j+1, cmp.Or(m.Language, "no language"), name))
 		}
 	}
-	removals := slices.Concat(l.base.Unwanted, c.unwanted)
-	for j, m := range now {
-		i := slices.Index(heirs, j)
+	for i, m := range old.Mixes {
+		j := s.takerOfLabels(i)
+		isTaken := j >= 0 && !c.next.Mixes[j].isOut() && len(now.Mixes[j].listed) > 0
 		for _, e := range m.listed {
-			var isOut bool
-			if i < 0 {
-				isOut = mayBeGone(m, gone, removals)
-			} else {
-				isOut = l.hasRemoved(old[i], found.isSurround(e), found.isPassed(e))
-			}
-			if isOut {
-				c.out, c.unwanted = append(c.out, e.Rendition), append(c.unwanted, found.companion(e).asUnwanted())
+			if isTaken {
+				c.heirs[e.Rendition] = now.Mixes[j].listed[0].Rendition
+			} else if e.Labelled && !l.isSurround(e) {
+				c.notes = append(c.notes, fmt.Sprintf("The labels that were set on %s (%q) are not kept, since nothing tells which mix of %q it is now. Set them again.",
+					e.Rendition, e.Name, name))
 			}
 		}
-		if i >= 0 && len(m.listed) > 0 {
-			for _, e := range old[i].listed {
-				c.heirs[e.Rendition] = m.listed[0].Rendition
-			}
-		}
+	}
+	if !slices.ContainsFunc(c.next.Mixes, func(m mix) bool { return !m.isOut() }) {
+		c.next = old // so that a better delivery can still be told apart
 	}
 	return c
 }
 
-// mayBeGone reports whether a mix that is nobody's heir may be a removed one. Where nothing tells, it stays out.
-func mayBeGone(m mix, gone string, removals []string) bool {
-	return slices.ContainsFunc(removals, func(item string) bool {
-		language, isOfItsFile := strings.CutPrefix(strings.TrimSuffix(item, beforeContent), gone)
-		mayBeIt := language == m.language || language == "" || m.language == ""
-		return isOfItsFile && mayBeIt
-	})
+// lacks reports whether one of a mix's tracks is to stay out.
+func (l *list) lacks(m mix, e entry) bool {
+	switch {
+	case m.isOut():
+		return true
+	case l.isPassed(e):
+		return m.NoPassed
+	}
+	return l.isSurround(e) && m.NoSurround
 }
 
-// hasRemoved reports whether a mix has lost all of its tracks, or that of one form.
-func (l *list) hasRemoved(m mix, surround, passed bool) bool {
-	hasLostIt := func(e entry) bool { return l.isSurround(e) == surround && l.isPassed(e) == passed && m.lacks(e) }
-	return len(m.listed) == 0 || slices.ContainsFunc(m.tracks, hasLostIt)
+// noteCorrection tells later imports what stays out of a dub's file. Its tracks' own items serve if it is renamed.
+func (l *list) noteCorrection(dub entry, c correction) {
+	for _, r := range c.out {
+		if item := l.companion(l.tracks[l.find(r)]).asUnwanted(); !slices.Contains(l.base.Unwanted, item) {
+			l.base.Unwanted = append(slices.Clip(l.base.Unwanted), item)
+		}
+	}
+	l.base.Unwanted = withLayout(l.base.Unwanted, l.companion(dub).file(), c.next)
 }
 
 // isPassed reports whether a dub's track is AC-3 that is passed through.

@@ -2,6 +2,7 @@ package revise_test
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
@@ -39,6 +40,12 @@ func filmWithDub(t *testing.T, dub media.Plan) media.Plan {
 	plan := probe(t, "/film.mkv", "a", "720p")
 	_, err := plan.Attach(&dub)
 	require.NoError(t, err)
+	return plan
+}
+
+// withoutLayouts leaves what releases up to cluster version 8 noted of a removal.
+func withoutLayouts(plan media.Plan) media.Plan {
+	plan.Unwanted = slices.DeleteFunc(slices.Clone(plan.Unwanted), func(item string) bool { return strings.Contains(item, "#layout") })
 	return plan
 }
 
@@ -86,6 +93,9 @@ func TestACorrectedDubsMixesKeepTheirOwnLabelsAndRemovals(t *testing.T) {
 				plan, _, err = revise.Set(after(t, nil, plan), media.Audio.Track(c.labelled), revise.Labels{Name: new("mine")})
 			}
 			require.NoError(t, err)
+			if c.isOld {
+				plan = withoutLayouts(plan)
+			}
 			reimport := func(file string, known revise.Evidence) {
 				plan, _, err = revise.Replace(after(t, nil, plan), filmWithDub(t, dubOf(t, file, false)), known)
 				require.NoError(t, err)

@@ -30,7 +30,7 @@ type Evidence struct {
 // the files that an operator added, as long as the film keeps its length.
 func Replace(old *media.Title, probed media.Plan, known Evidence) (_ media.Plan, notes []string, _ error) {
 	onDisk := listOfPlan(&probed)
-	probed = Wanted(old, probed)
+	probed, doubts := wanted(old, probed)
 	was, found := listOf(old), listOfPlan(&probed)
 	r := replacement{was: was, found: found, onDisk: onDisk, next: &list{base: probed}, sameMaster: known.SameMaster}
 	r.keepsNames = !known.Reencode && sameGrid(&old.Plan, &probed)
@@ -64,7 +64,7 @@ func Replace(old *media.Title, probed media.Plan, known Evidence) (_ media.Plan,
 		return media.Plan{}, nil, err
 	}
 	r.next.replaceLostDefault(&old.Plan)
-	return r.next.plan(), notes, nil
+	return r.next.plan(), append(notes, doubts...), nil
 }
 
 // KeepsFiles reports whether a new probe of a title times, trims and encodes further files as its old plan did.
