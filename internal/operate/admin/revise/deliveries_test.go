@@ -124,7 +124,7 @@ func TestAddingADubSaysWhichMixesAreInDoubt(t *testing.T) {
 // The second mix was removed, and is now the first.
 func TestARemovalFollowsAnUntaggedMixThatMoves(t *testing.T) {
 	d := follow(t, "? ?, -1, ?  ?")
-	known.Bug(t, "should not be equal", func(t require.TestingT) { require.NotEqual(t, "0", heard(d.title.Plan), "should not be equal") })
+	known.Bug(t, "Should not be", func(t require.TestingT) { require.NotEqual(t, "0", heard(d.title.Plan)) })
 }
 
 // An old recipe has nothing of the tag that the label replaced, so the label may have been meant to overrule it.
@@ -176,7 +176,8 @@ func (r *randomDeliveries) next() string {
 		if isBare {
 			tag = "?"
 		}
-		if sounds = append(sounds, language); r.IntN(3) == 0 {
+		sounds = append(sounds, language)
+		if r.IntN(3) == 0 {
 			tag, sounds = tag+"+", append(sounds, language)
 		}
 		file += tag + " "
@@ -212,7 +213,8 @@ func TestNoDeliveryBringsARemovedMixBackOrMovesALabel(t *testing.T) {
 			case d.isOld && step > 0:
 				continue
 			default:
-				if file = r.next(); kind == 7 && step > 0 {
+				file = r.next()
+				if kind == 7 && step > 0 {
 					file = ""
 				}
 				story = append(story, fmt.Sprintf("%q %s", file, r.sounds[file]))
