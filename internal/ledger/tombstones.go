@@ -18,6 +18,12 @@ func storedTombstones(db reader, id media.TitleID) ([]merge.Tombstone, error) {
 	return stones, err
 }
 
+// HasTombstone reports whether a revision with this content was deleted.
+func (l *Ledger) HasTombstone(content media.TitleID) (bool, error) {
+	stones, err := storedTombstones(l.db, content)
+	return merge.Title{Tombstones: stones}.HasTombstone(content), err
+}
+
 // tombstonesOf also gives one, with no content, for each revision that an earlier release deleted.
 func tombstonesOf(db reader, id media.TitleID, l listing) ([]merge.Tombstone, error) {
 	stones, err := storedTombstones(db, id)

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -147,18 +148,41 @@ func TestAWorkerThatMakesWrongBytesIsPutOutOfService(t *testing.T) {
 	rig.Await(t, "no title is listed", func() bool { return len(suspects()) == 0 })
 }
 
-// Package audit tests that the next start reads this file, and hands its tracks in.
-func TestAWorkerWithAFolderKeepsItsTracksThere(t *testing.T) {
+// Any one start may go to a member, or be shared, so the test asks until the worker has had one.
+func TestAWorkerWithAFolderListsTheTitlesFromBeforeItsRestart(t *testing.T) {
 	const segments = 2000
-	c := rig.Up(t, rig.Options{Slots: 1, Catalog: fmt.Sprintf("id,duration\nfilm,%d\n", 4*segments)})
-	n, folder := c.Nodes[0], t.TempDir()
-	c.StartWorker(c.WorkerToken("evening"), n, "--slots", "16", "--data", folder)
-	n.AwaitWorkers(1)
+	catalog := "id,source\n"
+	clip := rig.Clip(t, "320x180", 4)
+	for i := range 20 {
+		catalog += fmt.Sprintf("later%d,%s\n", i, clip)
+	}
+	c := rig.Up(t, rig.Options{Slots: 1, Catalog: catalog})
+	c.Wick("catalog", "import", c.WriteFile("earlier.csv", fmt.Sprintf("id,duration\nearlier,%d\n", 4*segments)))
+	n, token, folder := c.Nodes[0], c.WorkerToken("evening"), t.TempDir()
+	tampered := videotest.Tamper(t, rig.Encoder(t))
+	start := func() *rig.Worker {
+		w := c.StartWorker(token, n, "--slots", "16", "--encoder", tampered.Path, "--data", folder)
+		n.AwaitWorkers(1)
+		return w
+	}
+	first := start()
 	var next uint32
 	rig.Await(t, "the worker has noted its work", func() bool {
-		n.Segment(media.Key{Title: "film", Rendition: media.R360, Index: next % segments}) // any one start may go to a member
+		n.Segment(media.Key{Title: "earlier", Rendition: media.R360, Index: next % segments})
 		next += 7
-		names, _ := os.ReadFile(filepath.Join(folder, "encoded-tracks")) // it may not be there yet
-		return strings.Contains(string(names), "film")
+		names, _ := os.ReadFile(filepath.Join(folder, "encoded-tracks"))
+		return strings.Contains(string(names), "earlier")
+	})
+	first.Send(syscall.SIGKILL)
+	n.AwaitWorkers(0)
+
+	tampered.Misbehave(videotest.OtherBytes)
+	start()
+	later := 0
+	rig.Await(t, "the earlier title is listed", func() bool {
+		n.Segment(media.Key{Title: media.TitleID(fmt.Sprint("later", later%20)), Rendition: media.R360})
+		later++
+		cluster, err := n.API.Cluster(t.Context())
+		return err == nil && slices.Contains(cluster.Suspect, "earlier")
 	})
 }

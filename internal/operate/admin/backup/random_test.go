@@ -398,6 +398,9 @@ func TestHistoriesInWhichADeletionForgetsAChoice(t *testing.T) {
 	}
 }
 
+// Two logs each delete one of two revisions that share a track, so no tombstone names the track. Its plan is then imported again.
+func TestAStandInThatIsImportedAgainNeverHasTheContentOfATombstone(t *testing.T) { tell(t, 923058) }
+
 func tell(t *testing.T, seed uint64) {
 	s := &story{t: t, random: rand.New(rand.NewPCG(seed, 0)), live: empty(), mirror: empty()}
 	defer func() {

@@ -7,6 +7,7 @@ package revise
 
 import (
 	"crypto/rand"
+	"errors"
 	"slices"
 
 	"github.com/wick-cluster/wick/internal/encode/recipe"
@@ -17,6 +18,7 @@ import (
 type Catalog interface {
 	Title(media.TitleID) (*media.Title, bool, error)
 	Deleted(media.TitleID) bool
+	HasTombstone(content media.TitleID) (bool, error)
 }
 
 // Name completes a new revision, whose ID and Plan are set. With afresh, every track that lacks a name gets one
@@ -30,12 +32,14 @@ func Name(revision *media.Title, catalog Catalog, afresh bool) error {
 			return nil
 		}
 		// If its tracks were ever listed, some revision has had its content, and may have left a tombstone.
+		// After a merge, that tombstone may be all that is left of them.
 		name := revision.Names()[0]
 		_, living, err := catalog.Title(name)
-		if afresh || living || catalog.Deleted(name) {
+		buried, tombstoneErr := catalog.HasTombstone(revision.Content())
+		if afresh || living || buried || catalog.Deleted(name) {
 			plan.Salt = newSalt()
 		}
-		return err
+		return errors.Join(err, tombstoneErr)
 	}
 
 	if !isFirst { // it may list just what an earlier one did, and that one's tombstone must not name it

@@ -51,6 +51,7 @@ func probe(t require.TestingT, location, content string, parts ...string) media.
 type emptyCatalog struct{}
 
 func (emptyCatalog) Title(media.TitleID) (*media.Title, bool, error) { return nil, false, nil }
+func (emptyCatalog) HasTombstone(media.TitleID) (bool, error)        { return false, nil }
 func (emptyCatalog) Deleted(media.TitleID) bool                      { return false }
 
 func after(t require.TestingT, old *media.Title, plan media.Plan) *media.Title {
