@@ -120,11 +120,7 @@ func (c *checker) startTime(parts []*Event) {
 
 // withoutMajority judges a live node that lacked a majority, or was catching up, during the request.
 func (c *checker) withoutMajority(e *Event, served bool) {
-	// A request that began with a majority may be held until that is lost.
-	from := e.Sent
-	for from < e.ended() && c.always(c.sound[e.Node], from, from) {
-		from += tick
-	}
+	from := c.waitBegan(e)
 	if waited := e.ended() - from; !served || !c.ever(c.sound[e.Node], from, from+coldLimit) {
 		answered := served || e.Code == 503
 		c.expect(Refusals, answered && waited <= coldLimit, "%s", e)
@@ -139,6 +135,26 @@ func (c *checker) withoutMajority(e *Event, served bool) {
 		if knows && leased && c.holderInReach(e) {
 			c.expect(ServesAlone, served, "%s, though a holder was in reach", e)
 		}
+	}
+}
+
+// waitBegan is the time from which a request's wait without a majority counts. One that began with a majority may be
+// held until that is lost. So may one whose majority returned in time, and was lost again before a segment could be made.
+func (c *checker) waitBegan(e *Event) Time {
+	next := func(sound bool, from Time) Time {
+		for from < e.ended() && c.always(c.sound[e.Node], from, from) != sound {
+			from += tick
+		}
+		return from
+	}
+	lost := next(false, e.Sent)
+	for {
+		back := next(true, lost)
+		lostAgain := next(false, back)
+		if lostAgain >= e.ended() || back-lost > coldLimit || lostAgain-back > coldLimit {
+			return lost
+		}
+		lost = lostAgain
 	}
 }
 

@@ -425,3 +425,33 @@ func FuzzFormats(f *testing.F) {
 		}
 	})
 }
+
+func TestARefusalIsTimedFromTheLastOfTwoOutagesOnlyIfBothWaitsWereShort(t *testing.T) {
+	// From 40 s on, each letter is a second in which n1 and n2 are dead (x) or up (-).
+	for name, c := range map[string]struct {
+		seconds string
+		took    Time
+		want    []Promise
+	}{
+		"refused soon after the second loss": {"-x---xxxxx", 5500 * time.Millisecond, nil},
+		"held too long after it":             {"-x---xxxxx", 8 * second, []Promise{Refusals}},
+		"held through a long first outage":   {"-xxxx---xx", 8500 * time.Millisecond, []Promise{Refusals}},
+		"not served though it had the time":  {"-x------xx", 8500 * time.Millisecond, []Promise{Refusals}},
+		"refused after the majority is back": {"-x--------", 4 * second, []Promise{Refusals}},
+	} {
+		s := soundStory()
+		for i, state := range c.seconds {
+			at := " at " + (Time(40+i) * second).String()
+			s["n1"+at].Code, s["n2"+at].Code, s["n3"+at].Code = 200, 200, 200
+			if state == 'x' {
+				s["n1"+at].Code, s["n2"+at].Code, s["n3"+at].Code = 0, 0, 503
+			}
+		}
+		e := *s["refused"]
+		e.Node, e.Began, e.Sent, e.Took = "n3", 0, 41*second, c.took
+		s["between outages"] = &e
+		if broken := s.check(t).broken(); !slices.Equal(broken, c.want) {
+			t.Errorf("%s: found %q, and not %q", name, broken, c.want)
+		}
+	}
+}

@@ -175,6 +175,8 @@ func TestAWorkerWithAFolderListsTheTitlesFromBeforeItsRestart(t *testing.T) {
 	})
 	first.Send(syscall.SIGKILL)
 	n.AwaitWorkers(0)
+	// A worker's first segment is checked. It must not be one of this title's, whose stand-in never errs.
+	c.Wick("catalog", "withdraw", "earlier")
 
 	tampered.Misbehave(videotest.OtherBytes)
 	start()
