@@ -132,6 +132,36 @@ func rungsAfterReload(t *testing.T, atItsOwnNode bool, playingElsewhere ...wire.
 	return r.verdicts[0].Rungs
 }
 
+// newlyElected is the coordinator of a full cluster, which has heard from one origin so far. That one has passed on the
+// reload of viewer 7, who had the whole ladder.
+func newlyElected(t *testing.T) *rig {
+	r := newRig(t, 3, 2)
+	reload := wire.Arrival{Title: "a", Number: 1, Unsaved: wire.Unsaved{1, 1, 1, 1}, Viewer: 7, Had: media.Tiers}
+	r.demand(1, &wire.Demand{Booked: 8, Arrivals: []wire.Arrival{reload}})
+	r.step()
+	return r
+}
+
+func TestAReloadKeepsItsLadderThoughItReachesANewCoordinatorFirst(t *testing.T) {
+	r := newlyElected(t)
+	r.demand(2, &wire.Demand{Playing: []wire.ViewerID{7}})
+	r.pass(time.Second)
+	require.Len(t, r.verdicts, 1)
+	known.Bug(t, "lost its ladder", func(t require.TestingT) {
+		require.Equal(t, media.Tiers, r.verdicts[0].Rungs, "lost its ladder")
+	})
+}
+
+// Only the node that died had served the viewer. A fix needs proof of that in the arrival.
+func TestAViewerOfADeadCoordinatorKeepsItsLadderOnAReload(t *testing.T) {
+	r := newlyElected(t)
+	r.pass(time.Second)
+	require.Len(t, r.verdicts, 1)
+	known.Bug(t, "lost its ladder", func(t require.TestingT) {
+		require.Equal(t, media.Tiers, r.verdicts[0].Rungs, "lost its ladder")
+	})
+}
+
 // crawlOpenings takes a ticket for 25 titles a second, and fetches the saved first segment of each.
 func (r *rig) crawlOpenings(titles wire.ViewerID) {
 	for viewer := wire.ViewerID(1); viewer <= titles; viewer++ {

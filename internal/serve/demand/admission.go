@@ -24,8 +24,8 @@ const (
 	mayRisk = 10
 	// lostMemory is the number of requests over which admissions.lost is averaged.
 	lostMemory = 64
-	// warmWithin is how long a viewer of a partly saved title is held, since it may begin at a saved segment. With a
-	// tick's delay, it leaves a quarter of the promised second.
+	// warmWithin is how long a new viewer of a partly saved title is held, since it may begin at a saved segment. With
+	// a tick's delay, it leaves a quarter of the promised second.
 	warmWithin = time.Second - 3*TickEvery
 )
 
@@ -218,9 +218,11 @@ func (t *Table) tickAdmissions(now time.Time, newEpoch bool) {
 	}
 }
 
+// outOfTime reports whether a viewer can be held no longer. One who returns with a ticket is taken for no new start,
+// since it may be watching at another node, and only a coordinator can tell.
 func (k *pendingViewer) outOfTime(now time.Time) bool {
 	waited := now.Sub(k.at)
-	warmStartIsLate := !k.Waits && waited >= warmWithin
+	warmStartIsLate := !k.Waits && k.Had == 0 && waited >= warmWithin
 	return warmStartIsLate || waited >= VerdictWithin(true)
 }
 

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wick-cluster/wick/internal/dispatch/wire"
+	"github.com/wick-cluster/wick/internal/known"
 	"github.com/wick-cluster/wick/internal/media"
 	"github.com/wick-cluster/wick/internal/serve/demand"
 	"github.com/wick-cluster/wick/internal/storage/room"
@@ -121,6 +122,56 @@ func TestANewViewerIsHeldThroughAnElection(t *testing.T) {
 		require.Equal(t, []wire.Verdict{want}, p.verdicts)
 		require.WithinRange(t, p.now, came.Add(time.Second), came.Add(demand.RefuseAfter))
 	}
+}
+
+// The crowd has used up the credit, and the premiere's opening is saved in some rung. So the viewer may start warm,
+// and can't wait out an election.
+func TestANewViewerOfABegunPremiereGoesInDuringAnElection(t *testing.T) {
+	p := newAdmissionRig(wire.View{})
+	verdict, waited := p.verdictDuringElection(wire.Arrival{Title: "premiere", Unsaved: wire.Unsaved{1, 1, 1, 1}, Cold: true}, time.Hour)
+	require.Equal(t, wire.Verdict{Rungs: whole.Rungs, Delayed: true}, verdict)
+	require.Greater(t, waited, demand.VerdictWithin(false), "a quick election would have given it a verdict")
+	require.LessOrEqual(t, waited, time.Second-2*demand.TickEvery)
+}
+
+// verdictDuringElection gives the verdict on a viewer who comes as the coordinator is lost, and how long it took.
+// The next coordinator leaves the viewer the ladder that it had.
+func (p *admissionRig) verdictDuringElection(a wire.Arrival, election time.Duration) (wire.Verdict, time.Duration) {
+	p.Admit(p.now, title, a, func(v wire.Verdict) { p.verdicts = append(p.verdicts, v) })
+	came := p.now
+	for ; p.now.Sub(came) < election && len(p.verdicts) == 0; p.Tick(p.now) {
+		p.now = p.now.Add(time.Millisecond)
+	}
+	if len(p.verdicts) == 0 {
+		p.view.Epoch++
+		p.pass(demand.TickEvery)
+		for _, restated := range p.told[1:] {
+			p.Hear(p.now, &wire.Answers{Epoch: p.view.Epoch, Verdicts: []wire.Verdict{{Number: restated.Number, Rungs: restated.Had}}})
+		}
+	}
+	return p.verdicts[0], p.now.Sub(came)
+}
+
+// returning is a viewer of a partly saved title, with a ticket that this node has not seen.
+func returning(cold bool) wire.Arrival {
+	return wire.Arrival{Title: title.ID, Unsaved: wire.Unsaved{0.9, 1, 1, 1}, Cold: cold, Viewer: 7, Had: 3}
+}
+
+func TestAReloadFromAnotherNodeIsHeldThroughAnElection(t *testing.T) {
+	for _, cold := range []bool{true, false} {
+		verdict, _ := newAdmissionRig(wire.View{Full: true}).verdictDuringElection(returning(cold), time.Second)
+		require.Equal(t, wire.Admitted, verdict.Refusal)
+		require.Equal(t, 3, verdict.Rungs)
+	}
+	verdict, waited := newAdmissionRig(wire.View{Full: true}).verdictDuringElection(returning(true), time.Hour)
+	require.Equal(t, wire.NoVerdict, verdict.Refusal)
+	require.LessOrEqual(t, waited, demand.VerdictWithin(true))
+}
+
+// The viewer stopped watching long ago, but its ticket does not say so.
+func TestAWarmStartWithAnOldTicketIsAnsweredInASecondOfAnElection(t *testing.T) {
+	_, waited := newAdmissionRig(wire.View{Full: true}).verdictDuringElection(returning(true), time.Hour)
+	known.Excess(t, waited, time.Second, demand.VerdictWithin(true))
 }
 
 func TestAWarmStartIsHeldThroughAnElectionOnlyWhileItHasTime(t *testing.T) {
