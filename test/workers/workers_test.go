@@ -150,10 +150,10 @@ func TestAWorkerThatMakesWrongBytesIsPutOutOfService(t *testing.T) {
 
 // Any one start may go to a member, or be shared, so the test asks until the worker has had one.
 func TestAWorkerWithAFolderListsTheTitlesFromBeforeItsRestart(t *testing.T) {
-	const segments = 2000
+	const segments, laterTitles, laterSegments = 2000, 20, 15
 	catalog := "id,source\n"
-	clip := rig.Clip(t, "320x180", 4)
-	for i := range 20 {
+	clip := rig.Clip(t, "320x180", 4*laterSegments)
+	for i := range laterTitles {
 		catalog += fmt.Sprintf("later%d,%s\n", i, clip)
 	}
 	c := rig.Up(t, rig.Options{Slots: 1, Catalog: catalog})
@@ -180,9 +180,11 @@ func TestAWorkerWithAFolderListsTheTitlesFromBeforeItsRestart(t *testing.T) {
 
 	tampered.Misbehave(videotest.OtherBytes)
 	start()
-	later := 0
+	var later uint32
 	rig.Await(t, "the earlier title is listed", func() bool {
-		n.Segment(media.Key{Title: media.TitleID(fmt.Sprint("later", later%20)), Rendition: media.R360})
+		// Each title is played through, so most requests are no starts, and are not shared.
+		title := media.TitleID(fmt.Sprint("later", later/laterSegments%laterTitles))
+		n.Segment(media.Key{Title: title, Rendition: media.R360, Index: later % laterSegments})
 		later++
 		cluster, err := n.API.Cluster(t.Context())
 		return err == nil && slices.Contains(cluster.Suspect, "earlier")
