@@ -1481,6 +1481,7 @@ components:
         recovering: {type: boolean, description: 'Says that it has accepted a loss, and `led` that it has a leader.'}
         led: {type: boolean}
         disk_stalled: {type: boolean, description: 'Says that its disk is known to hang, so that it could not begin a history.'}
+        disk_full: {type: boolean, description: 'Says that its disk seems to have no room for the ledger, so that it would refuse to begin one.'}
         new: {type: boolean, description: Says that the node shows no trace of any cluster.}
         awaits_restore: {type: boolean}
     ReopenResult:

@@ -19,9 +19,20 @@ const (
 	probeName    = "room"
 )
 
+// ReportsRoom reports whether the disk of dir says that a ledger could open on it. It writes nothing.
+func ReportsRoom(dir string) bool { return reportsRoom(vfs.Default, dir, roomToOpen) }
+
+// HasRoom reports whether a ledger could open on the disk of dir. It may write, and so hangs if the disk does.
+func HasRoom(dir string) bool { return hasRoom(vfs.Default, dir, roomToOpen) }
+
+func reportsRoom(disk vfs.FS, dir string, size int) bool {
+	usage, err := disk.GetDiskUsage(dir)
+	return err != nil || usage.AvailBytes >= uint64(size)
+}
+
 // hasRoom tries a write only if the disk reports little room, since it may keep more back for root.
 func hasRoom(disk vfs.FS, dir string, size int) bool {
-	if usage, err := disk.GetDiskUsage(dir); err != nil || usage.AvailBytes >= uint64(size) {
+	if reportsRoom(disk, dir, size) {
 		return true
 	}
 	path := disk.PathJoin(dir, probeName)

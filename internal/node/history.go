@@ -51,6 +51,7 @@ func (n *node) remains() api.Remains {
 		Recovering:     n.recovering(),
 		Led:            leader != member.None,
 		DiskStalled:    n.diskStalled(),
+		DiskFull:       n.diskLooksFull(),
 		Revoked:        n.decisions.Revoked(),
 		Joins:          ledger.Joins{},
 		New:            n.isNew(),
@@ -110,10 +111,12 @@ func (n *node) acceptLoss(members []member.Member, next member.History) {
 	}
 }
 
-// beginHistory stops the node and amends its log.
+// beginHistory stops the node and amends its log. If the ledger was not stored whole, the node starts again
+// with its log as it was, and the operator can repeat the command.
 func (n *node) beginHistory() error {
 	if err := n.close(); err != nil {
-		return err
+		n.Log.Error("began no history, since the node's data could not be closed", "error", err)
+		return errors.Join(err, ErrRestart)
 	}
 	var err error
 	if asked := n.newHistory.Load(); asked.recovery {

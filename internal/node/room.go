@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/sleep"
 )
 
@@ -13,6 +14,12 @@ const (
 	// can't stay in memory for ever.
 	permissionPatience = time.Minute
 )
+
+// diskLooksFull is diskFull without a write, so it never hangs. It does not count the room that is kept for root.
+func (n *node) diskLooksFull() bool { return n.ledger.InMemory() || !ledger.ReportsRoom(n.Dir) }
+
+// diskFull reports whether a stop could leave less of the ledger on disk than the node has now.
+func (n *node) diskFull() bool { return n.ledger.InMemory() || !ledger.HasRoom(n.Dir) }
 
 // awaitRoom restarts a node that started on a full disk, once its ledger can be kept there again.
 func (n *node) awaitRoom(ctx context.Context) {

@@ -45,7 +45,7 @@ func (n *node) routes() http.Handler {
 		Coordinator: n.demand, Sources: probes, List: n.sources.List, Net: n.net, Life: n.life(), Starts: history.Gather, Setbacks: history.GatherSetbacks, Log: n.Log,
 		Roster: n.roster, Suspects: n.suspects.Titles, AccessLogs: story.New(n.net, accessLog),
 		ReadLease: stoppingLease{n.readLease, n.leaving.Load}, MayAnswer: n.mayAnswer,
-		Scratch: filepath.Join(n.Dir, scratchDir), DiskStalled: n.diskStalled, DiskHangs: n.diskHangs, SourcePrefixes: n.SourcePrefixes,
+		Scratch: filepath.Join(n.Dir, scratchDir), DiskStalled: n.diskStalled, DiskHangs: n.diskHangs, DiskFull: n.diskFull, SourcePrefixes: n.SourcePrefixes,
 		EverStored: n.copies.EverStored, ProbeTracks: n.pool.ProbeTracks, Variant: n.encoder.Variant,
 		ArchiveLocation: n.Archive, UnlistedFolder: n.archive.Unlisted, TryArchive: n.archive.Try, FindLost: n.repairer.FindLost,
 		Archive: n.archive, Decisions: n.decisions,

@@ -50,6 +50,13 @@ func (c *Cluster) ShareDisk(size string) (d *Disk) {
 	return d
 }
 
+// StopOntoDisk stops the cluster, and moves all of its --data onto one disk. It needs root.
+func (c *Cluster) StopOntoDisk(size string) *Disk {
+	c.t.Helper()
+	c.Stop()
+	return c.Nodes[0].mountDisk(c.Dir, size)
+}
+
 // MountDiskOfCopies is Restart, with one node's copies on a disk apart from its log and ledger. It needs root.
 func (c *Cluster) MountDiskOfCopies(n *Node) (d *Disk) {
 	c.t.Helper()

@@ -15,6 +15,7 @@ import (
 	"runtime"
 	"slices"
 	"strconv"
+	"syscall"
 	"time"
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
@@ -56,7 +57,7 @@ type Config struct {
 	Progress func(api.ImportProgress)
 	Imported func(api.ImportResult)
 
-	Ready func(Manifest, *api.Client) // called once cluster.json is written; a machine's file gives no client
+	Ready func(Manifest, *api.Client) // called once cluster.json is written, unless the disk is full; a machine's file gives no client
 	Notes io.Writer                   // for what the operator should know meanwhile
 }
 
@@ -67,6 +68,8 @@ type machine struct {
 	members []member.Member // those that run here
 	nodes   *processes
 	serving []Node // those that became ready, and have not been removed since
+	// unwritten is the manifest, while a full disk has no room for it.
+	unwritten *Manifest
 }
 
 // Up runs the nodes until ctx ends, and then stops them. It also ends once the cluster has removed them all.
@@ -117,6 +120,9 @@ func Up(ctx context.Context, cfg Config) error {
 // awaitRemoval returns when ctx ends, or once the cluster has removed every node that served here.
 func (m *machine) awaitRemoval(ctx context.Context) {
 	for sleep.For(ctx, removalPoll) {
+		if m.unwritten != nil && clusterfile.WriteJSON(m.path(ManifestName), m.unwritten) == nil {
+			m.unwritten = nil
+		}
 		m.serving = slices.DeleteFunc(m.serving, func(node Node) bool { return dirlock.WasRemoved(node.Data) })
 		if len(m.serving) == 0 {
 			fmt.Fprintln(m.Notes, "Every node of this machine has been removed from the cluster.")
@@ -157,7 +163,7 @@ func (m *machine) start(ctx context.Context) error {
 			return fmt.Errorf("import the catalogue: %w", err)
 		}
 	}
-	if err := clusterfile.WriteJSON(m.path(ManifestName), manifest); err != nil {
+	if err := m.writeManifest(manifest); err != nil {
 		return err
 	}
 	m.serving = slices.Clone(manifest.Nodes)
@@ -166,6 +172,17 @@ func (m *machine) start(ctx context.Context) error {
 		return m.importAfterRestore(ctx, manifest.Nodes)
 	}
 	return nil
+}
+
+// writeManifest leaves the file for later if the disk is full, since the nodes serve without it.
+func (m *machine) writeManifest(manifest Manifest) error {
+	err := clusterfile.WriteJSON(m.path(ManifestName), manifest)
+	if errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) {
+		fmt.Fprintf(m.Notes, "The disk is full, so %s is written once there is room.\n", ManifestName)
+		m.unwritten = &manifest
+		return nil
+	}
+	return err
 }
 
 func (m *machine) argv(self member.Member) []string {

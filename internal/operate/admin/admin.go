@@ -80,6 +80,8 @@ type Config struct {
 	DiskStalled func() bool
 	// DiskHangs tests the disk first, which takes seconds if it does hang.
 	DiskHangs func() bool
+	// DiskFull reports whether the disk lacks the room to keep the ledger.
+	DiskFull func() bool
 	// Superseded reports whether the cluster has gone on in another history than this node's.
 	Superseded func() bool
 	// ArchiveLocation is where this node evicts to, if it does.

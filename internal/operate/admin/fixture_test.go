@@ -88,6 +88,7 @@ func newFollowerFrom(t *testing.T, first []byte) *follower {
 		Remains:        func() api.Remains { return api.Remains{Fork: math.MaxUint64} }, // no decision follows a recovery
 		Suspects:       func() []media.TitleID { return nil },
 		DiskStalled:    func() bool { return false },
+		DiskFull:       func() bool { return false },
 		DiskHangs:      func() bool { return false },
 		Scratch:        f.scratch,
 		Log:            slog.New(slog.DiscardHandler),

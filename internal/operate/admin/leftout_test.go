@@ -63,6 +63,15 @@ func TestANodeWhoseDiskHangsBeginsNoRecovery(t *testing.T) {
 	requireRefusal(t, err, http.StatusConflict, "--without n2")
 }
 
+func TestANodeWhoseDiskIsFullBeginsNoRecovery(t *testing.T) {
+	f := newFollower(t)
+	f.handler.DiskFull = func() bool { return true }
+	f.handler.AcceptLoss = func([]member.Member, member.History) { t.Error("it stops, and can't store its ledger") }
+	request := httptest.NewRequestWithContext(t.Context(), http.MethodPost, "/api/v1/recovery", nil)
+	_, err := f.handler.recovery.acceptLoss(request, api.MembersRequest{Members: clusterfile.DescribeAll(f.file.Members)})
+	requireRefusal(t, err, http.StatusConflict, "the disk of n2 has been too full")
+}
+
 func TestATokenFromBeforeTheFirstRestoreOutlastsWhatThatRecoveryGaveUp(t *testing.T) {
 	withEachSource(t, func(t *testing.T, keep func(*follower) func(*follower)) {
 		lost := newFollower(t)

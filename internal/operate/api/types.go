@@ -234,6 +234,8 @@ type Remains struct {
 	Led        bool `json:"led,omitempty"`
 	// DiskStalled says that its disk is known to hang, so that it could not begin a history.
 	DiskStalled bool `json:"disk_stalled,omitempty"`
+	// DiskFull says that its disk seems to have no room for the ledger, so that it would refuse to begin one.
+	DiskFull bool `json:"disk_full,omitempty"`
 	// New says that the node shows no trace of any cluster.
 	New           bool `json:"new,omitempty"`
 	AwaitsRestore bool `json:"awaits_restore,omitempty"`

@@ -87,9 +87,17 @@ func isAhead(a, b api.Remains) bool {
 		return !b.Recovering
 	}
 	if holds(b, a) {
-		return holds(a, b) && b.DiskStalled && !a.DiskStalled
+		return holds(a, b) && hasSounderDisk(a, b)
 	}
 	return holds(a, b) || a.LogIndex > b.LogIndex
+}
+
+// hasSounderDisk prefers a full disk to one that hangs, and one with room to both.
+func hasSounderDisk(a, b api.Remains) bool {
+	if a.DiskStalled != b.DiskStalled {
+		return b.DiskStalled
+	}
+	return b.DiskFull && !a.DiskFull
 }
 
 // holds reports whether one ledger has every entry of another.

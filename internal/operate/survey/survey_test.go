@@ -209,3 +209,11 @@ func TestARecoveryBeginsAtAHungDiskOnlyIfThatHasTheBestLedger(t *testing.T) {
 		scene{file: first, nodes: nodes, members: first, chosen: chosen}.check(t, (*Survey).Best)
 	}
 }
+
+func TestARecoveryBeginsAtAFullDiskOnlyIfThatHasTheBestLedger(t *testing.T) {
+	full := with(kept(30, 1, first), func(r *api.Remains) { r.DiskFull = true })
+	for index, chosen := range map[uint64]string{30: "n2", 29: "n1"} {
+		nodes := map[string]api.Remains{"n1": full, "n2": kept(index, 1, first), "n3": empty(first)}
+		scene{file: first, nodes: nodes, members: first, chosen: chosen}.check(t, (*Survey).Best)
+	}
+}

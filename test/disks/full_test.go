@@ -1,0 +1,84 @@
+//go:build linux
+
+package disks_test
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/wick-cluster/wick/internal/node/local"
+	"github.com/wick-cluster/wick/test/harness"
+	"github.com/wick-cluster/wick/test/rig"
+)
+
+func TestUpKeepsItsNodesOnAFullDisk(t *testing.T) {
+	rig.Parallel(t)
+	c := rig.Up(t, rig.Options{Nodes: 3})
+	disk := c.StopOntoDisk("512M")
+	for _, n := range c.Nodes { // with folders elsewhere, no node frees a block of the full disk
+		elsewhere := c.Dir + "." + n.ID
+		rig.Run(t, "mv", n.Data, elsewhere)
+		require.NoError(t, os.Symlink(elsewhere, n.Data))
+	}
+	require.NoError(t, os.RemoveAll(c.Manifest()))
+	free := disk.Fill(0)
+
+	log := filepath.Join(t.TempDir(), "up.log")
+	up, err := harness.Start(rig.Command(rig.Binary(t), "up", "--data", c.Dir, "--slots", "16", "--prewarm", "off"), log)
+	require.NoError(t, err)
+	t.Cleanup(func() {
+		_ = up.Signal(os.Interrupt)
+		assert.NoError(t, up.Wait())
+	})
+	said := func() string {
+		text, _ := os.ReadFile(log)
+		return string(text)
+	}
+	rig.Await(t, "it finds the disk full", func() bool { return up.Ended() || strings.Contains(said(), "The disk is full") })
+	require.False(t, up.Ended(), said())
+	for _, n := range c.Nodes {
+		rig.Await(t, n.ID+" is ready", n.Ready)
+	}
+
+	free()
+	rig.Await(t, "cluster.json is written", func() bool {
+		manifest, _ := local.ReadManifest(c.Manifest())
+		return len(manifest.Nodes) == len(c.Nodes)
+	})
+}
+
+func TestARecoveryFromAFullDiskIsRefusedUntilThereIsRoom(t *testing.T) {
+	rig.Parallel(t)
+	c := rig.Up(t, rig.Options{Nodes: 3})
+	disks := c.MountDisksOf("512M")
+	survivor, lost := c.Nodes[0], c.Nodes[1:]
+	rig.Kill(lost...)
+	rig.Await(t, "the survivor misses its majority", func() bool {
+		process, err := survivor.API.Process(t.Context())
+		return err == nil && !process.Ready
+	})
+	for _, n := range lost {
+		rig.Run(t, "find", n.Data, "-mindepth", "1", "-delete")
+		n.Start()
+	}
+	before, err := survivor.API.Process(t.Context())
+	require.NoError(t, err)
+	free := disks[survivor].Fill(0)
+
+	args := []string{"recover", "--accept-loss", "--cluster", filepath.Join(c.Dir, local.ClusterFileName)}
+	out, err := rig.Command(rig.Binary(t), args...).CombinedOutput()
+	require.Error(t, err)
+	require.Contains(t, string(out), "the disk of n1 has been too full")
+	after, err := survivor.API.Process(t.Context())
+	require.NoError(t, err)
+	require.Equal(t, before.Started, after.Started, "the node was not stopped")
+
+	free()
+	recovered, _ := rig.Run(t, rig.Binary(t), args...)
+	require.Contains(t, recovered, "The cluster is recovered")
+}
