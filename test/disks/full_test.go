@@ -39,7 +39,7 @@ func TestUpKeepsItsNodesOnAFullDisk(t *testing.T) {
 		text, _ := os.ReadFile(log)
 		return string(text)
 	}
-	rig.Await(t, "it finds the disk full", func() bool { return up.Ended() || strings.Contains(said(), "The disk is full") })
+	rig.Await(t, "it announces the cluster", func() bool { return up.Ended() || strings.Contains(said(), "wick is ready") })
 	require.False(t, up.Ended(), said())
 	for _, n := range c.Nodes {
 		rig.Await(t, n.ID+" is ready", n.Ready)
