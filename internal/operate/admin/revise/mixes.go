@@ -214,7 +214,8 @@ func (l *list) correct(dub entry, old layout) correction {
 		}
 		from := slices.Index(s.heirs, j)
 		isRetagged := from >= 0 && contradicts(old.Mixes[from], m)
-		if inDoubt := m.Doubted || isRetagged; inDoubt && m.isOut() {
+		inDoubt := m.Doubted || isRetagged
+		if inDoubt && m.isOut() {
 			c.notes = append(c.notes, fmt.Sprintf("Mix %d (%s) of %q is left out, since it may be one that you removed. If it is another, give it a file of its own.",
 				j+1, cmp.Or(m.Language, "no language"), name))
 		}
