@@ -139,7 +139,7 @@ func (c *checker) withoutMajority(e *Event, served bool) {
 }
 
 // waitBegan is the time from which a request's wait without a majority counts. One that began with a majority may be
-// held until that is lost. So may one whose majority returned in time, and was lost again before a segment could be made.
+// held until that is lost. So may a viewer who is playing on, if its majority returned in time and was soon lost again.
 func (c *checker) waitBegan(e *Event) Time {
 	next := func(sound bool, from Time) Time {
 		for from < e.ended() && c.always(c.sound[e.Node], from, from) != sound {
@@ -148,6 +148,9 @@ func (c *checker) waitBegan(e *Event) Time {
 		return from
 	}
 	lost := next(false, e.Sent)
+	if e.Kind != Segment || e.Began != 0 {
+		return lost
+	}
 	for {
 		back := next(true, lost)
 		lostAgain := next(false, back)

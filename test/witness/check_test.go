@@ -431,13 +431,17 @@ func TestARefusalIsTimedFromTheLastOfTwoOutagesOnlyIfBothWaitsWereShort(t *testi
 	for name, c := range map[string]struct {
 		seconds string
 		took    Time
+		began   Time // of a start
+		kind    Kind
 		want    []Promise
 	}{
-		"refused soon after the second loss": {"-x---xxxxx", 5500 * time.Millisecond, nil},
-		"held too long after it":             {"-x---xxxxx", 8 * second, []Promise{Refusals}},
-		"held through a long first outage":   {"-xxxx---xx", 8500 * time.Millisecond, []Promise{Refusals}},
-		"not served though it had the time":  {"-x------xx", 8500 * time.Millisecond, []Promise{Refusals}},
-		"refused after the majority is back": {"-x--------", 4 * second, []Promise{Refusals}},
+		"refused soon after the second loss": {"-x---xxxxx", 5500 * time.Millisecond, 0, Segment, nil},
+		"a start":                            {"-x---xxxxx", 5500 * time.Millisecond, 41 * second, Segment, []Promise{Refusals}},
+		"a playlist":                         {"-x---xxxxx", 5500 * time.Millisecond, 0, Master, []Promise{Refusals}},
+		"held too long after it":             {"-x---xxxxx", 8 * second, 0, Segment, []Promise{Refusals}},
+		"held through a long first outage":   {"-xxxx---xx", 8500 * time.Millisecond, 0, Segment, []Promise{Refusals}},
+		"not served though it had the time":  {"-x------xx", 8500 * time.Millisecond, 0, Segment, []Promise{Refusals}},
+		"refused after the majority is back": {"-x--------", 4 * second, 0, Segment, []Promise{Refusals}},
 	} {
 		s := soundStory()
 		for i, state := range c.seconds {
@@ -448,7 +452,7 @@ func TestARefusalIsTimedFromTheLastOfTwoOutagesOnlyIfBothWaitsWereShort(t *testi
 			}
 		}
 		e := *s["refused"]
-		e.Node, e.Began, e.Sent, e.Took = "n3", 0, 41*second, c.took
+		e.Kind, e.Node, e.Began, e.Sent, e.Took = c.kind, "n3", c.began, 41*second, c.took
 		s["between outages"] = &e
 		if broken := s.check(t).broken(); !slices.Equal(broken, c.want) {
 			t.Errorf("%s: found %q, and not %q", name, broken, c.want)
