@@ -49,11 +49,9 @@ var (
 		`scheduled|suspended|taken? ?down|trash(ed)?|un ?(approved|available|licensed|listed|published|released)|upcoming|withdrawn|withheld|` +
 		`delisted|nicht|entwurf|privat|brouillon|borrador|bozza|rascunho)\b|черновик|` + foreignBlocked)
 	undecidedDate = regexp.MustCompile(`^(tb[acd]|to be \w+|(coming )?soon|embargoed)$`)
-	// vagueRefusal restricts under a state or a start only if that is a playHeading, which names no other subject, such as a DVD or a backup.
-	vagueRefusal = regexp.MustCompile(`^(never|on hold|postponed)$|\b(terminated|denied)\b`)
-	playHeading  = regexp.MustCompile(`^( ?(is|go|on|at|from|date|time|utc|status|state|start|air|live|online|launch|released?|publi(c|cation|sh|shed|shing)|` +
-		`visib(le|ility)|playable|playback|avail(able|ability)|access|active|enabled|approved|licen[cs]e|rights|contract|workflow|` +
-		`film|movie|title|video|asset|content|vod|stream(ing)?|web|digital))+$`)
+	// vagueRefusal restricts under a state or a start unless its heading is known to be notAboutPlaying.
+	vagueRefusal    = regexp.MustCompile(`^(never|on hold|postponed)$|\b(terminated|denied)\b`)
+	notAboutPlaying = regexp.MustCompile(`^last|\b(dvd|blu ?ray|theatrical|cinema|backup|sync|claim|appeal|job|transcod\w+)\b|^(broadcast|start over)$`)
 
 	// periodHeading may be that of either end of the time in which a film plays.
 	periodHeading = anyWord(`avail(s|able|ability)?|valid(ity)?|licen[cs](e|ed|ing)|rights|contract|term|period|window|visib(le|ility)`, foreignPeriod)

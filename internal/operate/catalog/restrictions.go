@@ -87,7 +87,7 @@ func (c *ignoredColumn) interpret(heading string) {
 	endsBar := isEnd && isBar
 	c.isExpiry, c.isOpening = isEnd && !isBar, endsBar || c.dates == startDate
 	isStateOrStart := c.isState || c.dates == startDate
-	c.saysIfItPlays = isStateOrStart && !c.isExpiry && playHeading.MatchString(heading)
+	c.saysIfItPlays = isStateOrStart && !c.isExpiry && !notAboutPlaying.MatchString(heading)
 	c.isScope = scopeHeading.MatchString(heading)
 }
 

@@ -280,7 +280,7 @@ func TestARepeatOfTheHeaderSpoilsNoMoreThanItsOwnLine(t *testing.T) {
 	}
 }
 
-func TestAVagueRefusalRestrictsOnlyUnderAHeadingAboutPlaying(t *testing.T) {
+func TestAVagueRefusalRestrictsUnlessItsHeadingNamesAnotherSubject(t *testing.T) {
 	for _, column := range []string{
 		"dvd_release=never", "theatrical_release=never", "released_on_dvd=never", "broadcast=never", "cinema_release=postponed",
 		"backup_status=never", "sync_status=Never", "start_over=never",
@@ -288,7 +288,11 @@ func TestAVagueRefusalRestrictsOnlyUnderAHeadingAboutPlaying(t *testing.T) {
 	} {
 		assert.NoError(t, readColumn(column), column)
 	}
-	for _, column := range []string{"Publish Date (UTC)=Never", "licence_status=terminated", "rights_status=Denied", "vod_release=postponed", "store_status=delisted"} {
+	for _, column := range []string{
+		"Publish Date (UTC)=Never", "licence_status=terminated", "rights_status=Denied", "vod_release=postponed", "store_status=delisted",
+		"licensing_status=terminated", "deal_status=terminated", "approval_status=denied", "moderation_status=denied",
+		"premiere_date=postponed", "Release Date (CET)=postponed", "svod_start=on hold", "visible_in_app=never",
+	} {
 		assert.ErrorContains(t, readColumn(column), "looks like a restriction", column)
 	}
 }
@@ -296,4 +300,9 @@ func TestAVagueRefusalRestrictsOnlyUnderAHeadingAboutPlaying(t *testing.T) {
 func TestAnOriginalThatNeedsNoLicenceRefusesNothing(t *testing.T) {
 	err := readColumn("licensed=no")
 	known.Bug(t, "looks like a restriction", func(t require.TestingT) { require.NoError(t, err) })
+}
+
+func TestASecondHeaderThatNamesFewOfWicksColumnsIsFound(t *testing.T) {
+	_, err := catalog.Read(strings.NewReader("id,duration,name\na,60,A\n" + "id,length,available_from\nb,60,2999-01-01\n"))
+	known.Bug(t, "An error is expected", func(t require.TestingT) { require.ErrorContains(t, err, "this is another header") })
 }
