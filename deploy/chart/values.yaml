@@ -23,7 +23,8 @@ members:
   # The Secret NAME-members must have a cluster file for each.
   replicas: 3
   # A pod has one slot for each CPU that it requests, and its encodes get half of its memory limit.
-  # Allow 1Gi a CPU, and at least 4Gi. Set no CPU limit: prewarm would use it up, and viewers would wait.
+  # Allow 1Gi a CPU, and at least 4Gi. Add 8Gi for each million titles: this limit is for up to 500,000.
+  # Set no CPU limit: prewarm would use it up, and viewers would wait.
   resources:
     requests:
       cpu: 4
