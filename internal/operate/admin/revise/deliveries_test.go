@@ -21,13 +21,26 @@ type dubbed struct {
 	title *media.Title
 	isOld bool // a release up to cluster version 8 takes the steps
 	notes []string
+	moved bool // the file lies in a folder below the master
+}
+
+func (d *dubbed) dub(file string) media.Plan {
+	dub := dubOf(d.t, file, d.isOld)
+	if d.moved {
+		dub.Source.Location = "/audio" + dub.Source.Location
+	}
+	return dub
+}
+
+func (d *dubbed) add(file string) {
+	d.commit(revise.Add(d.title, new(d.dub(file)), revise.Labels{}))
 }
 
 // deliver imports a file as dubOf describes it. An empty one is missing.
 func (d *dubbed) deliver(file string) {
 	plan := probe(d.t, "/film.mkv", "a", "720p")
 	if file != "" {
-		plan = filmWithDub(d.t, dubOf(d.t, file, d.isOld))
+		plan = filmWithDub(d.t, d.dub(file))
 	}
 	var err error
 	if d.title != nil {
@@ -56,6 +69,8 @@ func follow(t *testing.T, steps string) *dubbed {
 		switch {
 		case step == "upgrade":
 			d.isOld = false
+		case step == "move":
+			d.moved = true
 		case step == "missing":
 			d.deliver("")
 		case step[0] == '-':
@@ -104,6 +119,29 @@ func TestAMixThatMayBeARemovedOneStaysOut(t *testing.T) {
 	}
 }
 
+func TestARemovedSurroundTrackOutlastsADeliveryThatLacksIt(t *testing.T) {
+	for steps, want := range map[string]string{
+		"de+, -1, de, de+ ":                     "0de",
+		"de+, -1, upgrade, de, de , de+ ":       "0de",
+		"fr+ de+, -1, fr de, fr+  de+":          "0fr 2de 3de",
+		"fr+ de, -1, fr de, -1, fr+  de":        "0fr",
+		"de++, -2, de+, de++ ":                  "0de 1de",
+		"de++, -1, de, de++ ":                   "0de",
+		"fr+ de+, -3, fr+, fr+  de+":            "0fr 1fr 2de",
+		"fr de++, -3, fr, fr , es+ fr de++":     "0es 1es 2fr 3de 4de",
+		"fr de+, -2, fr, fr de, -1, fr, fr  de": "0fr",
+	} {
+		assert.Equal(t, want, heard(follow(t, steps).title.Plan), steps)
+	}
+}
+
+func TestASurroundTrackThatWasAddedAgainIsWantedAgain(t *testing.T) {
+	d := follow(t, "de+, -1, -0")
+	d.add("de+")
+	d.deliver("de+ ")
+	assert.Equal(t, "0de 1de", heard(d.title.Plan))
+}
+
 func TestAnOldReleasesRemovalsHoldWhateverContentTheyWereNotedWith(t *testing.T) {
 	d := follow(t, "fr de, -1, fr  de, -0")
 	d.title.Plan.Unwanted = slices.DeleteFunc(withoutLayouts(d.title.Plan).Unwanted, func(item string) bool {
@@ -131,6 +169,38 @@ func TestARemovalFollowsAnUntaggedMixThatMoves(t *testing.T) {
 func TestALabelOfAnOldRecipeStaysOffAnotherLanguageInItsPlace(t *testing.T) {
 	d := follow(t, "fr de, *1, upgrade, fr es")
 	known.Bug(t, "Not equal", func(t require.TestingT) { require.Equal(t, "0fr 1es", heard(d.title.Plan)) })
+}
+
+func TestARemovedMixStaysOutWhenItsFileIsAddedASecondTime(t *testing.T) {
+	d := follow(t, "fr de, -1")
+	d.add("fr  de")
+	require.Equal(t, "0fr", heard(d.title.Plan))
+	d.add("fr   de")
+	known.Bug(t, "should not contain", func(t require.TestingT) { require.NotContains(t, heard(d.title.Plan), "de") })
+}
+
+func TestARemovedMixStaysOutWhenItsFileMovesAndIsCorrectedLater(t *testing.T) {
+	for steps, corrected := range map[string]string{"de, -0, move, de": "de ", "fr de, -1, fr, move, fr": "fr  de"} {
+		d := follow(t, steps)
+		require.NotContains(t, heard(d.title.Plan), "de", steps)
+		d.deliver(corrected)
+		known.Bug(t, "should not contain", func(t require.TestingT) { require.NotContains(t, heard(d.title.Plan), "de", steps) })
+	}
+}
+
+func TestAMixThatWasInDoubtComesInOnceItIsToldApart(t *testing.T) {
+	d := follow(t, "fr de, -1, fr ? ?, fr es de")
+	known.Bug(t, "Not equal", func(t require.TestingT) { require.Equal(t, "0fr 1es", heard(d.title.Plan)) })
+}
+
+func TestAMixThatIsInDoubtComesInAsItsNoteAdvises(t *testing.T) {
+	d := follow(t, "? ?, -1, ?")
+	require.Empty(t, heard(d.title.Plan))
+	require.Contains(t, strings.Join(d.notes, " "), "wick catalog track add")
+	d.add("?")
+	assert.Equal(t, "0", heard(d.title.Plan))
+	d.deliver("?")
+	assert.Equal(t, "0", heard(d.title.Plan), "after the next import")
 }
 
 func TestAnEarlierRevisionTellsWhatAnOldReleaseRemovedFromAMissingDub(t *testing.T) {

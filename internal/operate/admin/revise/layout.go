@@ -16,7 +16,7 @@ import (
 type layout struct {
 	Digest []byte
 	Mixes  []mix // in the file's order
-	Gone   []mix `json:",omitempty"` // removed mixes of earlier deliveries, which may return
+	Gone   []mix `json:",omitempty"` // mixes of earlier deliveries that were removed, whole or in part, and may return
 }
 
 // mix is a stereo track of a file, and any 5.1 of the same sound.
@@ -37,11 +37,29 @@ func (m mix) isOut() bool { return m.Removed || m.Doubted }
 
 // withGone adds a removed mix that the file may no longer have.
 func (d layout) withGone(m mix) layout {
-	isIt := func(gone mix) bool { return gone.Language == m.Language && gone.Shown == m.Shown }
+	isIt := func(gone mix) bool { return gone.Removed && gone.Language == m.Language && gone.Shown == m.Shown }
 	if !slices.ContainsFunc(d.Gone, isIt) {
 		d.Gone = append(slices.Clip(d.Gone), mix{Language: m.Language, Role: m.Role, Shown: m.Shown, Removed: true})
 	}
 	return d
+}
+
+// withGoneInPart adds a wanted mix that the file no longer has, if its 5.1 or AC-3 was removed.
+func (d layout) withGoneInPart(m mix) layout {
+	isIt := func(gone mix) bool {
+		return gone.Language == m.Language && gone.Shown == m.Shown && gone.NoSurround == m.NoSurround && gone.NoPassed == m.NoPassed
+	}
+	hasLoss := m.NoSurround || m.NoPassed
+	if hasLoss && !slices.ContainsFunc(d.Gone, isIt) {
+		d.Gone = append(slices.Clip(d.Gone), mix{Language: m.Language, Role: m.Role, Shown: m.Shown, NoSurround: m.NoSurround, NoPassed: m.NoPassed})
+	}
+	return d
+}
+
+// loseAs gives a mix the removals of another's 5.1 and AC-3.
+func (m *mix) loseAs(other mix) {
+	m.NoSurround = m.NoSurround || other.NoSurround
+	m.NoPassed = m.NoPassed || other.NoPassed
 }
 
 // mixesOf gives those of a dub's file, as its recipe and the list have them.
@@ -83,6 +101,11 @@ func (l *list) layoutOf(dub entry) layout {
 		case d.isSameFile(noted) && d.Mixes[i].Removed:
 			m.Removed = !m.Doubted
 			d.Mixes[i] = m
+		case d.isSameFile(noted): // the recipe can't show the removal of a track that this delivery lacks
+			wasAddedAgain := slices.ContainsFunc(d.Mixes[i].listed, func(e entry) bool { return l.lacks(m, e) })
+			if !wasAddedAgain {
+				d.Mixes[i].loseAs(m)
+			}
 		}
 	}
 	if slices.ContainsFunc(later, func(item string) bool { return l.isPastTheEnd(dub, item) }) {

@@ -177,6 +177,12 @@ func (s succession) next(now layout) layout {
 		if from := slices.Index(s.heirs, j); from >= 0 {
 			old := s.old.Mixes[from]
 			m.Removed, m.Doubted, m.NoSurround, m.NoPassed = old.Removed, old.Doubted, old.NoSurround, old.NoPassed
+		} else {
+			for _, gone := range s.old.Gone {
+				if likeness(gone, *m) > unlike {
+					m.loseAs(gone)
+				}
+			}
 		}
 		if !m.isOut() {
 			m.Doubted = s.mayBeRemoved(j)
@@ -188,6 +194,8 @@ func (s succession) next(now layout) layout {
 		isGone := s.heirs[i] < 0 || isNameless || isLost(old.Language) || isLost(old.Shown)
 		if old.Removed && isGone {
 			d = d.withGone(old)
+		} else if s.heirs[i] < 0 {
+			d = d.withGoneInPart(old)
 		}
 	}
 	return d
@@ -216,7 +224,8 @@ func (l *list) correct(dub entry, old layout) correction {
 		isRetagged := from >= 0 && contradicts(old.Mixes[from], m)
 		inDoubt := m.Doubted || isRetagged
 		if inDoubt && m.isOut() {
-			c.notes = append(c.notes, fmt.Sprintf("Mix %d (%s) of %q is left out, since it may be one that you removed. If it is another, give it a file of its own.",
+			c.notes = append(c.notes, fmt.Sprintf("Mix %d (%s) of %q is left out, since it may be one that you removed. "+
+				`If it is another, add a file that has only that mix, with "wick catalog track add".`,
 				j+1, cmp.Or(m.Language, "no language"), name))
 		}
 	}

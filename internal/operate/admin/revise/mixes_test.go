@@ -14,8 +14,8 @@ import (
 	"github.com/wick-cluster/wick/internal/operate/admin/revise"
 )
 
-// dubOf probes a file of mixes such as "fr de+", where + adds a 5.1 and ? has no language. Its recipe says so
-// too, unless it is an old one.
+// dubOf probes a file of mixes such as "fr de+", where + adds a 5.1, ++ its AC-3 too, and ? has no language. Its
+// recipe says so too, unless it is an old one.
 func dubOf(t *testing.T, mixes string, isOld bool) media.Plan {
 	var parts, languages []string
 	for mix := range strings.FieldsSeq(mixes) {
@@ -23,6 +23,9 @@ func dubOf(t *testing.T, mixes string, isOld bool) media.Plan {
 		parts, languages = append(parts, "stereo"), append(languages, language)
 		if strings.HasSuffix(mix, "+") {
 			parts, languages = append(parts, "5.1"), append(languages, language)
+		}
+		if strings.HasSuffix(mix, "++") {
+			parts, languages = append(parts, "AC-3"), append(languages, language)
 		}
 	}
 	dub := probe(t, "/film.fr.mka", mixes, parts...)
