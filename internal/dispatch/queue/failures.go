@@ -41,7 +41,7 @@ type trouble struct {
 }
 
 // deleted is the answer for a job whose title is gone.
-var deleted = wire.Answer{Failure: "the title was deleted"}
+var deleted = wire.Answer{Failure: wire.TitleDeleted}
 
 type failure struct {
 	answer wire.Answer

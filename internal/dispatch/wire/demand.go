@@ -233,6 +233,9 @@ type HoldUp struct {
 	Ago time.Duration
 }
 
+// TitleDeleted is the Failure of an Answer whose title is gone. Earlier releases send the same words.
+const TitleDeleted = "the title was deleted"
+
 // Answer says that a segment is saved, or why it can't be.
 type Answer struct {
 	Key     media.Key    `cbor:"1,keyasint"`

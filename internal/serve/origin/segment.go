@@ -62,6 +62,9 @@ func (x *exchange) serveSegment(key media.Key) error {
 		briefly, cancel := context.WithTimeout(ctx, lastLook/2)
 		_ = x.cfg.Consensus.Barrier(briefly)
 		cancel()
+		if failed, ok := errors.AsType[*demand.FailedError](err); ok && failed.Reason == wire.TitleDeleted {
+			err = ErrCatchingUp // unless this node has heard of the deletion by now
+		}
 	}
 	mustAnswerNow := err != nil || d.starts
 	if err := cmp.Or(x.permitAgain(mustAnswerNow), err); err != nil {

@@ -76,6 +76,13 @@ func TestAnEncodeThatFailsForADeletionGives404(t *testing.T) {
 	})
 }
 
+func TestADeletionThatThisNodeCannotHearOfIsNotBlamedOnTheSource(t *testing.T) {
+	inWorld(t, func(t *testing.T, w *world) {
+		w.encodeErr = &demand.FailedError{Reason: "the title was deleted"}
+		requireRefusal(t, http.StatusServiceUnavailable, w.get(third))
+	})
+}
+
 func TestEverySetbackIsReported(t *testing.T) {
 	var heard []string
 	inWorld(t, func(t *testing.T, w *world) {
