@@ -1,6 +1,7 @@
 package disk_test
 
 import (
+	"fmt"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -13,6 +14,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/wick-cluster/wick/internal/known"
 	"github.com/wick-cluster/wick/internal/media"
 	"github.com/wick-cluster/wick/internal/storage/disk"
 	"github.com/wick-cluster/wick/internal/storage/disk/disktest"
@@ -172,4 +174,35 @@ func TestARestartForgetsNoRemovalThatADiskHasYetToSync(t *testing.T) {
 
 func is(id media.TitleID) func(media.TitleID) bool {
 	return func(other media.TitleID) bool { return other == id }
+}
+
+func TestAPurgeLeavesTheLedgerTheLastOfItsSpace(t *testing.T) {
+	const free = 1 << 20
+	s, _, _ := newTrapped(t, errorfs.OpRemove)
+	for i := range 200 { // three times what is free, and all in one pack
+		require.NoError(t, s.Put(segment("kept", fmt.Sprintf("%15000d", i))))
+	}
+	s.device.Free.Store(free)
+	require.ErrorIs(t, s.Put(segment("refused", "a line")), disk.ErrFull)
+
+	before, err := bytesOn(s.device)
+	require.NoError(t, err)
+	var peak int64
+	s.trap.Store(new(func() (err error) { // the old pack is about to go
+		peak, err = bytesOn(s.device)
+		return err
+	}))
+	_ = s.Purge(noRest) // it may refuse, or make do with the room that there is
+	known.Bug(t, "it fills the disk", func(t require.TestingT) { require.Less(t, peak-before, int64(free), "it fills the disk") })
+}
+
+func bytesOn(device *disktest.Disk) (total int64, _ error) {
+	for _, file := range device.Files() {
+		info, err := device.Mem.Stat(file)
+		if err != nil {
+			return 0, err
+		}
+		total += info.Size()
+	}
+	return total, nil
 }
