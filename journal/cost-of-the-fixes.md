@@ -41,5 +41,7 @@ Each trial was `capacity --ramp 45s --duration 55s --seed 2 --trials 1` of `test
 | | c0aef7c0 | **62**, **60**, **69**% | One trial refused two viewers. |
 | 27.8 | f6e34e0 | 84, **65**, 85, 86% | In the failed trial the cores waited 87 s for the host, and otherwise 10 s at most. |
 | | df1b007b | 78, **61**, 89, 80% | In the failed trial they waited 47 s, and otherwise 15 s at most. |
+| 27.8, on a slower host | f6e34e0 | **34**, **19**, **51**, 77% | The cores waited 541, 769, 352 and 175 s. The first two refused 2 and 5 viewers. |
+| | a1f685d0 | 72, **49**, **56**, **58**% | They waited 104, 246, 223 and 244 s. Nobody was refused. |
 
-So the headline of 31.6 viewers held for neither build. The fixes may cost a few points of bitrate, which is less than trials differ by.
+The last two rows follow the host's waits too closely to compare the builds. The headline of 31.6 viewers held for neither build. The fixes may cost a few points of bitrate, which is less than trials differ by.
