@@ -4,14 +4,16 @@ package rig
 
 import (
 	"context"
+	"maps"
 	"net/http"
 	"os"
-	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"syscall"
 	"time"
 
+	"github.com/prometheus/procfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/wick-cluster/wick/internal/media"
@@ -48,18 +50,34 @@ func Kill(nodes ...*Node) {
 }
 
 // Children lists the process ids of the node's encoders.
-func (n *Node) Children() (pids []int) {
-	parent := strconv.Itoa(n.ProcessID())
-	files, _ := filepath.Glob("/proc/[0-9]*/stat")
-	for _, file := range files {
-		line, _ := os.ReadFile(file)
-		fields := strings.Fields(string(line[strings.LastIndexByte(string(line), ')')+1:]))
-		if len(fields) > 1 && fields[1] == parent && parent != "0" {
-			pid, _ := strconv.Atoi(filepath.Base(filepath.Dir(file)))
-			pids = append(pids, pid)
+func (n *Node) Children() []int { return slices.Sorted(maps.Keys(cpuOfChildren(n))) }
+
+// cpuOfChildren gives the seconds of CPU that each encoder of these nodes has used, by its process id.
+func cpuOfChildren(nodes ...*Node) map[int]float64 {
+	seconds := map[int]float64{}
+	all, _ := procfs.AllProcs()
+	for _, process := range all {
+		stat, err := process.Stat() // it may have just ended
+		isParent := func(n *Node) bool { return n.ProcessID() == stat.PPID }
+		if err == nil && stat.PPID != 0 && slices.ContainsFunc(nodes, isParent) {
+			seconds[stat.PID] = stat.CPUTime()
 		}
 	}
-	return pids
+	return seconds
+}
+
+// AwaitIdleEncoders waits until no encoder has started, ended or worked for 2 s. That is twice as long as
+// a node takes to begin on its spare ones, after the first import of real video.
+func (c *Cluster) AwaitIdleEncoders() {
+	c.t.Helper()
+	last, since := cpuOfChildren(c.Nodes...), time.Now()
+	Await(c.t, "the encoders are idle", func() bool {
+		time.Sleep(200 * time.Millisecond) // since a look at every process takes CPU from them
+		if now := cpuOfChildren(c.Nodes...); !maps.Equal(now, last) {
+			last, since = now, time.Now()
+		}
+		return time.Since(since) > 2*time.Second
+	})
 }
 
 // SignalEncoders sends a signal to the node's child processes, and gives their number.

@@ -45,6 +45,7 @@ func newLibrary(t *testing.T, release member.Version, options rig.Options) *libr
 	_, err := l.Nodes[0].API.RotateKeys(t.Context(), time.Hour)
 	require.NoError(t, err)
 	l.served.crawl(t, l.Nodes[0], master("plain"), everything)
+	l.AwaitIdleEncoders() // each node starts five spares, and all share the test's cores
 	l.served.crawl(t, l.Nodes[1], master("clip"), everything)
 	l.signed.crawlSigned(t, l.Nodes[2], "signed")
 	if release > member.Version1 {
