@@ -54,7 +54,7 @@ func (p *packs) residents(k *pack) (map[Copy]extent, bool) {
 }
 
 // evacuate deletes a pack once its copies are durable in another. Those that have rotted are
-// left behind, and show as missing.
+// left behind, and show as missing. With no room for that, it blanks the pack.
 func (p *packs) evacuate(k *pack) error {
 	p.compacting.Lock()
 	defer p.compacting.Unlock()
@@ -62,6 +62,9 @@ func (p *packs) evacuate(k *pack) error {
 	residents, listed := p.residents(k)
 	if !listed {
 		return nil
+	}
+	if _, err := p.disk.Stat(k.path); err == nil && !p.hasRoomToMove(residents) {
+		return p.blank(k, residents)
 	}
 	old, err := p.disk.salvage(k.path)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -82,6 +85,9 @@ func (p *packs) evacuate(k *pack) error {
 				}
 			}
 		})
+		if outOfRoom(err) { // by a quota or for want of an inode, which the free space does not show
+			return p.blank(k, residents)
+		}
 		if err != nil {
 			return err
 		}

@@ -72,6 +72,10 @@ func OutOfFiles(err error) bool {
 	return errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE)
 }
 
+func outOfRoom(err error) bool {
+	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
+}
+
 // monitor judges a disk by the operations that pass through it, and has no timer of its own.
 type monitor struct {
 	store *Store
@@ -127,7 +131,7 @@ func (m *monitor) write(operation func() error) error {
 		defer m.mu.Unlock()
 		m.wrote = time.Now()
 		switch {
-		case errors.Is(err, syscall.ENOSPC), errors.Is(err, syscall.EDQUOT):
+		case outOfRoom(err):
 			m.failure = ErrFull
 		case errors.Is(err, syscall.ENAMETOOLONG), OutOfFiles(err): // says nothing about the disk
 		case err != nil:

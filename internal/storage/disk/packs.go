@@ -29,8 +29,8 @@ const (
 // packs keeps small copies side by side in a few large files.
 //
 // The index is in memory only, and is rebuilt from the packs at each start. A pack is appended
-// to by the process that made it and never changed otherwise, so removal is only forgetting,
-// until compact moves what is left of a pack and deletes it.
+// to only by the process that made it. Removal is only forgetting, until compact moves what is
+// left of a pack and deletes it, or blanks the rest.
 type packs struct {
 	disk disk
 	dir  string
@@ -53,6 +53,8 @@ type pack struct {
 	path       string
 	used, live int32 // bytes of all entries, and of those in the index
 	arriving   int   // appends that are written and not yet in the index
+	// blankedAround is what live was when the pack was last blanked, or 0. A sealed pack's live only falls.
+	blankedAround int32
 }
 
 // packedAt says where a packed copy lies.
@@ -166,9 +168,7 @@ func (p *packs) get(c Copy) ([]byte, bool, error) {
 	for at, ok := p.find(c); ok; {
 		body, err := p.disk.readAt(at.pack.path, int64(at.body), int(at.size))
 		was := at
-		if err != nil {
-			at, ok = p.find(c) // compact may have just moved it
-		}
+		at, ok = p.find(c) // compact may have just moved it, or blanked its old place
 		if at == was {
 			return body, true, err
 		}

@@ -1,7 +1,10 @@
 package disk_test
 
 import (
+	"bytes"
 	"fmt"
+	"os"
+	"path/filepath"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -14,7 +17,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/wick-cluster/wick/internal/known"
 	"github.com/wick-cluster/wick/internal/media"
 	"github.com/wick-cluster/wick/internal/storage/disk"
 	"github.com/wick-cluster/wick/internal/storage/disk/disktest"
@@ -176,12 +178,35 @@ func is(id media.TitleID) func(media.TitleID) bool {
 	return func(other media.TitleID) bool { return other == id }
 }
 
-func TestAPurgeLeavesTheLedgerTheLastOfItsSpace(t *testing.T) {
-	const free = 1 << 20
-	s, _, _ := newTrapped(t, errorfs.OpRemove)
-	for i := range 200 { // three times what is free, and all in one pack
-		require.NoError(t, s.Put(segment("kept", fmt.Sprintf("%15000d", i))))
+// fillPack puts 200 copies in one pack, and removes every eighth of them, and the last.
+func fillPack(t *testing.T, s *disk.Store) (kept []disk.Copy) {
+	for i := range 200 {
+		if i%8 == 0 || i == 199 {
+			c, body := segment("deleted", fmt.Sprintf("%15000d secret", i))
+			require.NoError(t, s.Put(c, body))
+			require.NoError(t, s.Remove(c))
+			continue
+		}
+		c, body := segment("kept", fmt.Sprintf("%15000d", i))
+		require.NoError(t, s.Put(c, body))
+		kept = append(kept, c)
 	}
+	return kept
+}
+
+func requirePurged(t *testing.T, device *disktest.Disk, kept []disk.Copy) {
+	t.Helper()
+	afterPowerCut := &disktest.Disk{Mem: device.Mem.CrashClone(vfs.CrashCloneCfg{})}
+	require.False(t, afterPowerCut.Holds([]byte("secret")))
+	s := open(t, afterPowerCut.Mem)
+	require.ElementsMatch(t, kept, list(t, s))
+	requireSound(t, s, kept...)
+}
+
+func TestAPurgeLeavesTheLedgerTheLastOfItsSpace(t *testing.T) {
+	const free = 1 << 20 // a third of the pack
+	s, other, otherBody := newTrapped(t, errorfs.OpRemove)
+	kept := fillPack(t, s.Store)
 	s.device.Free.Store(free)
 	require.ErrorIs(t, s.Put(segment("refused", "a line")), disk.ErrFull)
 
@@ -192,8 +217,89 @@ func TestAPurgeLeavesTheLedgerTheLastOfItsSpace(t *testing.T) {
 		peak, err = bytesOn(s.device)
 		return err
 	}))
-	_ = s.Purge(noRest) // it may refuse, or make do with the room that there is
-	known.Bug(t, "it fills the disk", func(t require.TestingT) { require.Less(t, peak-before, int64(free), "it fills the disk") })
+	require.NoError(t, s.Purge(noRest))
+	after, err := bytesOn(s.device)
+	require.NoError(t, err)
+	require.LessOrEqual(t, max(peak, after), before, "it takes no room")
+	requirePurged(t, s.device, append(kept, other))
+
+	require.NoError(t, s.Remove(other))
+	require.NoError(t, s.Purge(noRest))
+	require.False(t, s.device.Holds(otherBody), "a second purge of the same pack")
+
+	s.device.Free.Store(disktest.Capacity)
+	require.NoError(t, s.Purge(noRest))
+	after, err = bytesOn(s.device)
+	require.NoError(t, err)
+	require.Less(t, after, before, "the pack shrinks once there is room")
+	requirePurged(t, s.device, kept)
+}
+
+func TestAPurgeEndsThoughNoNewPackCanBeMade(t *testing.T) {
+	s, other, _ := newTrapped(t, errorfs.OpCreate)
+	kept := fillPack(t, s.Store)
+	s.trap.Store(new(func() error { return syscall.ENOSPC })) // as with no free inode
+	require.NoError(t, s.Purge(noRest))
+	requirePurged(t, s.device, append(kept, other))
+}
+
+func TestAPurgeWithNoRoomIsRepeatedAfterAFailedSync(t *testing.T) {
+	s, other, _ := newTrapped(t, errorfs.OpFileSync)
+	kept := fillPack(t, s.Store)
+	s.device.Free.Store(0)
+	s.trap.Store(new(func() error { return syscall.EIO }))
+	require.ErrorIs(t, s.Purge(noRest), syscall.EIO)
+	require.NoError(t, s.Purge(noRest))
+	requirePurged(t, s.device, append(kept, other))
+}
+
+func TestAReadThatMeetsAPurgeWithNoRoomFindsNoDamage(t *testing.T) {
+	s, c, body := newTrapped(t, errorfs.OpFileReadAt)
+	fillPack(t, s.Store)
+	s.trap.Store(new(func() error {
+		require.NoError(t, s.Put(c, body)) // so the entry that is being read is dead
+		s.device.Free.Store(0)
+		return s.Purge(noRest)
+	}))
+	requireSound(t, s.Store, c)
+}
+
+func TestAPackThatVanishesFromAFullDiskIsForgotten(t *testing.T) {
+	device := disktest.NewDisk()
+	s := open(t, device)
+	fillPack(t, s)
+	device.Free.Store(0)
+	require.NoError(t, device.RemoveAll("/data/n1/segments/v1/packs"))
+	require.NoError(t, s.Compact())
+	require.Empty(t, list(t, s))
+}
+
+// tight is a real file system that reports no free space once it is told to.
+type tight struct {
+	vfs.FS
+	full bool
+}
+
+func (d *tight) GetDiskUsage(dir string) (vfs.DiskUsage, error) {
+	usage, err := d.FS.GetDiskUsage(dir)
+	if d.full {
+		usage.AvailBytes = 0
+	}
+	return usage, err
+}
+
+func TestAPurgeWithNoRoomOnARealDisk(t *testing.T) {
+	device, dir := &tight{FS: vfs.Default}, t.TempDir()
+	s, err := disk.Open(disk.Config{Dir: dir, FS: device})
+	require.NoError(t, err)
+	kept := fillPack(t, s)
+	device.full = true
+	require.NoError(t, s.Purge(noRest))
+	requireSound(t, s, kept...)
+
+	pack, err := os.ReadFile(filepath.Join(dir, "v1", "packs", "000000000000.pack"))
+	require.NoError(t, err)
+	require.False(t, bytes.Contains(pack, []byte("secret")))
 }
 
 func bytesOn(device *disktest.Disk) (total int64, _ error) {
