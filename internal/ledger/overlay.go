@@ -2,46 +2,80 @@ package ledger
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sys/unix"
 )
 
 // Pebble has to write in order to open, and panics if it can't. So on a full disk the ledger leaves its
 // folder as it is, reads the tables there, and keeps all else in memory. The node then serves its
 // copies and gives them to others, and starts again once there is room.
-const (
-	// roomToOpen holds a new manifest and a small table.
-	roomToOpen = 1 << 20
+var (
+	// roomToOpen holds a new manifest and a small table, and the few empty files that go with them.
+	roomToOpen = room{bytes: 1 << 20, files: 16}
 	// roomToReturn is more, so that a disk at the edge causes no series of restarts.
-	roomToReturn = 8 * roomToOpen
-	probeName    = "room"
+	roomToReturn = room{bytes: 8 * roomToOpen.bytes, files: 8 * roomToOpen.files}
 )
 
+const probeName = "room"
+
+// room is free space. A disk can run out of inodes, and so of files, while it has bytes.
+type room struct{ bytes, files uint64 }
+
 // ReportsRoom reports whether the disk of dir says that a ledger could open on it. It writes nothing.
-func ReportsRoom(dir string) bool { return reportsRoom(vfs.Default, dir, roomToOpen) }
+func ReportsRoom(dir string) bool {
+	return reportsBytes(vfs.Default, dir, roomToOpen.bytes) && reportsFiles(vfs.Default, dir, roomToOpen.files)
+}
 
 // HasRoom reports whether a ledger could open on the disk of dir. It may write, and so hangs if the disk does.
 func HasRoom(dir string) bool { return hasRoom(vfs.Default, dir, roomToOpen) }
 
-func reportsRoom(disk vfs.FS, dir string, size int) bool {
+func reportsBytes(disk vfs.FS, dir string, bytes uint64) bool {
 	usage, err := disk.GetDiskUsage(dir)
-	return err != nil || usage.AvailBytes >= uint64(size)
+	return err != nil || usage.AvailBytes >= bytes
 }
 
-// hasRoom tries a write only if the disk reports little room, since it may keep more back for root.
-func hasRoom(disk vfs.FS, dir string, size int) bool {
-	if reportsRoom(disk, dir, size) {
+func reportsFiles(disk vfs.FS, dir string, files uint64) bool {
+	var usage unix.Statfs_t
+	if disk != vfs.Default || unix.Statfs(dir, &usage) != nil {
 		return true
 	}
+	return usage.Files == 0 || usage.Ffree >= files // some file systems have no limit, and give no total
+}
+
+// hasRoom tries a write only if the disk reports little room, since it may keep more back for root, or count wrongly.
+func hasRoom(disk vfs.FS, dir string, need room) bool {
+	hasFiles := reportsFiles(disk, dir, need.files) || takesFiles(disk, dir, need.files)
+	if !hasFiles {
+		return false
+	}
+	return reportsBytes(disk, dir, need.bytes) || takesBytes(disk, dir, need.bytes)
+}
+
+func takesBytes(disk vfs.FS, dir string, bytes uint64) bool {
 	path := disk.PathJoin(dir, probeName)
 	file, err := disk.Create(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return false
 	}
-	_, err = file.Write(make([]byte, size))
+	_, err = file.Write(make([]byte, bytes))
 	return errors.Join(err, file.Sync(), file.Close(), disk.Remove(path)) == nil
+}
+
+func takesFiles(disk vfs.FS, dir string, files uint64) bool {
+	for i := range files {
+		path := disk.PathJoin(dir, fmt.Sprint(probeName, i))
+		file, err := disk.Create(path, vfs.WriteCategoryUnspecified)
+		if err != nil {
+			return false
+		}
+		_ = file.Close()                         // it is empty
+		defer func() { _ = disk.Remove(path) }() // the next probe replaces one that stays
+	}
+	return true
 }
 
 // overlay is a copy of a folder in memory, in which empty files stand for the tables on disk. Pebble

@@ -52,7 +52,35 @@ func TestUpKeepsItsNodesOnAFullDisk(t *testing.T) {
 	})
 }
 
+func TestANodeStartsOnADiskWithNoFreeInode(t *testing.T) {
+	rig.Parallel(t)
+	c := rig.Up(t, rig.Options{Nodes: 3})
+	n := c.Nodes[0]
+	disk := c.MountDisksOf("512M")[n]
+	rig.Kill(n)
+	free := disk.UseUpInodes()
+	require.Greater(t, disk.Free(), int64(100<<20))
+	n.Start()
+	rig.Await(t, "it is ready", n.Ready)
+	first, err := n.API.Process(t.Context())
+	require.NoError(t, err)
+
+	free()
+	rig.Await(t, "it has started again, with its ledger on the disk", func() bool {
+		process, err := n.API.Process(t.Context())
+		return err == nil && process.Ready && process.Started != first.Started
+	})
+}
+
 func TestARecoveryFromAFullDiskIsRefusedUntilThereIsRoom(t *testing.T) {
+	refusesARecoveryUntilThereIsRoom(t, func(d *rig.Disk) func() { return d.Fill(0) })
+}
+
+func TestARecoveryFromADiskWithNoFreeInodeIsRefusedUntilThereIsRoom(t *testing.T) {
+	refusesARecoveryUntilThereIsRoom(t, (*rig.Disk).UseUpInodes)
+}
+
+func refusesARecoveryUntilThereIsRoom(t *testing.T, fill func(*rig.Disk) (free func())) {
 	rig.Parallel(t)
 	c := rig.Up(t, rig.Options{Nodes: 3})
 	disks := c.MountDisksOf("512M")
@@ -68,7 +96,7 @@ func TestARecoveryFromAFullDiskIsRefusedUntilThereIsRoom(t *testing.T) {
 	}
 	before, err := survivor.API.Process(t.Context())
 	require.NoError(t, err)
-	free := disks[survivor].Fill(0)
+	free := fill(disks[survivor])
 
 	args := []string{"recover", "--accept-loss", "--cluster", filepath.Join(c.Dir, local.ClusterFileName)}
 	out, err := rig.Command(rig.Binary(t), args...).CombinedOutput()

@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strconv"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
@@ -137,6 +138,22 @@ func (d *Disk) Fill(spare int64) (free func()) {
 	end := d.node.cluster.up.Faults.Begin(record.Slow, ballast.Name())
 	return func() {
 		require.NoError(t, os.Remove(ballast.Name()))
+		end()
+	}
+}
+
+// UseUpInodes makes empty files until the disk takes no more. They stay until free is called.
+func (d *Disk) UseUpInodes() (free func()) {
+	t := d.node.cluster.t
+	t.Helper()
+	ballast, err := os.MkdirTemp(d.dir, "ballast")
+	for i := 0; err == nil; i++ {
+		err = os.WriteFile(filepath.Join(ballast, strconv.Itoa(i)), nil, 0o600)
+	}
+	require.ErrorIs(t, err, unix.ENOSPC)
+	end := d.node.cluster.up.Faults.Begin(record.Slow, ballast)
+	return func() {
+		require.NoError(t, os.RemoveAll(ballast))
 		end()
 	}
 }

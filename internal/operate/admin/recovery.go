@@ -64,7 +64,7 @@ func (h *recoveryHandler) acceptLoss(r *http.Request, req api.MembersRequest) (a
 		return api.None{}, refusal(http.StatusConflict, "the disk of %[1]s is stalled, so nothing was changed: mend it, or give up its ledger with --without %[1]s", h.Self)
 	}
 	if h.DiskFull() {
-		return api.None{}, refusal(http.StatusConflict, "the disk of %s has been too full to keep its ledger, so nothing was changed: leave 16 MiB or more free there, and repeat this in two minutes", h.Self)
+		return api.None{}, refusal(http.StatusConflict, "the disk of %s has been too full to keep its ledger, so nothing was changed: leave at least 16 MiB and 200 inodes free there, and repeat this in two minutes", h.Self)
 	}
 	next := member.NewHistory(true)
 	if r.URL.Query().Get("others") == "1" {
