@@ -15,6 +15,7 @@ import (
 	"runtime"
 	"slices"
 	"strconv"
+	"sync"
 	"syscall"
 	"time"
 
@@ -30,7 +31,10 @@ import (
 // Idle threads spin in search of work.
 const followerProcs = 2
 
-const removalPoll = time.Second
+const (
+	removalPoll = time.Second
+	roomPoll    = time.Second
+)
 
 // Config describes the nodes to run.
 type Config struct {
@@ -68,8 +72,8 @@ type machine struct {
 	members []member.Member // those that run here
 	nodes   *processes
 	serving []Node // those that became ready, and have not been removed since
-	// unwritten is the manifest, while a full disk has no room for it.
-	unwritten *Manifest
+	// lateManifest is the write of cluster.json that waits for room on a full disk.
+	lateManifest sync.WaitGroup
 }
 
 // Up runs the nodes until ctx ends, and then stops them. It also ends once the cluster has removed them all.
@@ -110,6 +114,9 @@ func Up(ctx context.Context, cfg Config) error {
 
 	m.nodes = newProcesses(m.path("logs"), m.Notes)
 	defer m.nodes.stop()
+	defer m.lateManifest.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	if err := m.start(ctx); err != nil && ctx.Err() == nil {
 		return err
 	}
@@ -120,9 +127,6 @@ func Up(ctx context.Context, cfg Config) error {
 // awaitRemoval returns when ctx ends, or once the cluster has removed every node that served here.
 func (m *machine) awaitRemoval(ctx context.Context) {
 	for sleep.For(ctx, removalPoll) {
-		if m.unwritten != nil && clusterfile.WriteJSON(m.path(ManifestName), m.unwritten) == nil {
-			m.unwritten = nil
-		}
 		m.serving = slices.DeleteFunc(m.serving, func(node Node) bool { return dirlock.WasRemoved(node.Data) })
 		if len(m.serving) == 0 {
 			fmt.Fprintln(m.Notes, "Every node of this machine has been removed from the cluster.")
@@ -163,7 +167,7 @@ func (m *machine) start(ctx context.Context) error {
 			return fmt.Errorf("import the catalogue: %w", err)
 		}
 	}
-	if err := m.writeManifest(manifest); err != nil {
+	if err := m.writeManifest(ctx, manifest); err != nil {
 		return err
 	}
 	m.serving = slices.Clone(manifest.Nodes)
@@ -175,14 +179,26 @@ func (m *machine) start(ctx context.Context) error {
 }
 
 // writeManifest leaves the file for later if the disk is full, since the nodes serve without it.
-func (m *machine) writeManifest(manifest Manifest) error {
+func (m *machine) writeManifest(ctx context.Context, manifest Manifest) error {
 	err := clusterfile.WriteJSON(m.path(ManifestName), manifest)
 	if errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) {
 		fmt.Fprintf(m.Notes, "The disk is full, so %s is written once there is room.\n", ManifestName)
-		m.unwritten = &manifest
+		m.writeManifestLater(ctx, manifest)
 		return nil
 	}
 	return err
+}
+
+// writeManifestLater keeps trying beside whatever Up does next. That may be to wait for a restore, by a script
+// that itself waits for this file.
+func (m *machine) writeManifestLater(ctx context.Context, manifest Manifest) {
+	m.lateManifest.Go(func() {
+		for sleep.For(ctx, roomPoll) {
+			if clusterfile.WriteJSON(m.path(ManifestName), manifest) == nil {
+				return
+			}
+		}
+	})
 }
 
 func (m *machine) argv(self member.Member) []string {
