@@ -10,8 +10,10 @@ import (
 	"path/filepath"
 	"runtime"
 	"strconv"
+	"strings"
 	"syscall"
 
+	"github.com/wick-cluster/wick/internal/encode/child"
 	"github.com/wick-cluster/wick/internal/node/dirlock"
 	"github.com/wick-cluster/wick/internal/serve/origin"
 )
@@ -61,6 +63,20 @@ func inheritOrListen(address string) (net.Listener, error) {
 	return listener, errors.Join(err, file.Close(), os.Unsetenv(inheritedSocket))
 }
 
+// reapInheritedChildren collects the encoders that were killed before a restart, and had not ended by then. It must be
+// called before this process starts any child.
+func reapInheritedChildren() {
+	lists, _ := filepath.Glob("/proc/self/task/*/children") // without them, such a child stays as a zombie
+	for _, list := range lists {
+		pids, _ := os.ReadFile(list)
+		for field := range strings.FieldsSeq(string(pids)) {
+			if pid, err := strconv.Atoi(field); err == nil {
+				go func() { _, _ = syscall.Wait4(pid, nil, 0, nil) }()
+			}
+		}
+	}
+}
+
 func (s socket) onLoopback() bool { return s.Addr().(*net.TCPAddr).IP.IsLoopback() }
 
 // programPath is the path by which this process was started. Unlike os.Executable it keeps
@@ -97,6 +113,7 @@ func (s *successor) TakesConnections() bool {
 
 func (s *successor) Inherit(connections []origin.Unfinished, dir string) {
 	s.connections, s.scratch = connections, dir
+	child.Abandon() // nobody is answered from now until the restart
 }
 
 // execute returns only if it fails.

@@ -158,6 +158,7 @@ wait for "wick found".`,
 	requireFlags(cmd, "cluster", "data")
 
 	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
+		reapInheritedChildren()
 		if !flags.Changed("slots") {
 			cfg.Slots = min(runtime.GOMAXPROCS(0), maxSlots)
 		}

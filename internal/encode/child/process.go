@@ -95,6 +95,17 @@ func (p *Process) Kill() {
 	p.Out.Close()
 }
 
+// End kills the process and waits for it. It reports false if Abandon cut that short.
+func (p *Process) End() bool {
+	p.Kill()
+	select {
+	case <-p.ended:
+		return true
+	case <-abandoned:
+		return false
+	}
+}
+
 // Ended is closed once the process has ended.
 func (p *Process) Ended() <-chan struct{} { return p.ended }
 
@@ -102,10 +113,12 @@ func (p *Process) Ended() <-chan struct{} { return p.ended }
 func (p *Process) Fail(symptom error) error {
 	select {
 	case <-p.ended:
+	case <-abandoned:
 	case <-time.After(5 * tick): // its pipes close a moment before it can be waited for
 	}
-	p.Kill()
-	<-p.ended
+	if !p.End() {
+		return fmt.Errorf("%s: %w", p.name, errAbandoned)
+	}
 	err := p.causeOfEnd(symptom)
 	if errors.Is(err, ErrKilled) && peakMemory(p.cmd.ProcessState) > largeProcess {
 		return fmt.Errorf("%w: %w", ErrTooLarge, err)
@@ -144,7 +157,7 @@ func (g *Group) Host(p *Process, work func() error) error {
 	spare := context.AfterFunc(g.ctx, p.Kill)
 	err := work()
 	if lowered := g.remove(process); !spare() {
-		<-p.ended
+		p.End()
 		return fmt.Errorf("%s: %w", p.name, context.Cause(g.ctx))
 	} else if lowered {
 		p.lowered = !g.prioritize(process, false)

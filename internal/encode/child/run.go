@@ -72,7 +72,7 @@ func (g *Group) Run(c Command) error {
 			return err
 		})
 	}
-	readErr, exitErr := reading.Wait(), cmd.Wait()
+	readErr, exitErr := reading.Wait(), Await(g.ctx.Done(), cmd.Wait)
 	program := filepath.Base(c.Path)
 	switch {
 	case g.ctx.Err() != nil:

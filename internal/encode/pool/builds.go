@@ -35,7 +35,7 @@ func (p *pool) startConfined(group *child.Group, n int) (*process, error) {
 	if err != nil || w.confined {
 		return w, err
 	}
-	w.end()
+	w.End()
 	p.needsSandbox[n].Store(true)
 	return start(group, p.programs[n], true)
 }
@@ -61,7 +61,7 @@ func (p *pool) startBuild(group *child.Group, build string) (*process, error) {
 			return w, nil
 		default:
 			err = fmt.Errorf("%s is %s", p.programs[n], strings.Join(w.builds, " and "))
-			w.end()
+			w.End()
 		}
 		if found != nil {
 			err = fmt.Errorf("%w, and %w", found, err)
@@ -100,7 +100,7 @@ func (p *pool) test(group *child.Group) (builds []string, _ error) {
 				builds = append(builds, build)
 			}
 		}
-		w.end()
+		w.End()
 	}
 	return builds, errors.Join(faults...)
 }

@@ -100,7 +100,7 @@ func (p *pool) do(group *child.Group, build string, s *source.Source, job *wire.
 	}
 	result, err := worker.do(group, s, job)
 	if err != nil { // what it keeps may have come of the failure
-		worker.end()
+		worker.End()
 		p.change(func() {})
 		return nil, err
 	}
@@ -250,7 +250,7 @@ func (p *pool) startSpares() {
 			}
 			if wide {
 				if err := w.reserve(group, wideMemory); err != nil {
-					w.end()
+					w.End()
 					return err
 				}
 			}
@@ -276,6 +276,6 @@ func (p *pool) close() {
 	p.change(func() { p.closed, last = true, slices.Clone(p.idle) })
 	p.sweep.Stop()
 	for _, w := range last {
-		w.end()
+		w.End()
 	}
 }

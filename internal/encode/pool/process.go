@@ -87,7 +87,7 @@ func start(group *child.Group, name string, inSandbox bool) (*process, error) {
 		err = fmt.Errorf("%s is no encoder for this version of wick", path)
 	}
 	if err != nil {
-		p.end()
+		p.End()
 		return nil, err
 	}
 	p.builds = append([]string{greeting.Hello.Build}, greeting.Hello.Newer...)
@@ -97,12 +97,6 @@ func start(group *child.Group, name string, inSandbox bool) (*process, error) {
 
 // has reports whether the process makes the titles of a build.
 func (p *process) has(build string) bool { return slices.Contains(p.builds, build) }
-
-// end kills the process, and waits for it.
-func (p *process) end() {
-	p.Kill()
-	<-p.Ended()
-}
 
 func (p *process) ended() bool {
 	select {

@@ -9,6 +9,8 @@ import (
 	"os"
 	"os/exec"
 	"sync"
+
+	"github.com/wick-cluster/wick/internal/encode/child"
 )
 
 var errClosed = errors.New("the stand-in encoder is closed")
@@ -124,7 +126,8 @@ func (s *supervisor) live(p *process, killed <-chan struct{}) error {
 	})
 	<-killed
 	_ = cmd.Process.Kill() // it may have exited already
-	exit := cmd.Wait()
+	exit := child.Await(killed, cmd.Wait)
+	_, _ = orders.Close(), reports.Close() // Wait has closed them, unless the child was abandoned
 	pipes.Wait()
 	pipeClosed := errors.Is(readErr, io.EOF) || errors.Is(readErr, os.ErrClosed)
 	if exit != nil && pipeClosed {

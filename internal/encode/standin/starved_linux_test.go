@@ -14,12 +14,19 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/wick-cluster/wick/internal/encode"
-	"github.com/wick-cluster/wick/internal/known"
+	"github.com/wick-cluster/wick/internal/encode/child"
 	"github.com/wick-cluster/wick/internal/media"
 )
 
-// A node closes its encoder after it has stopped answering. How long a starved child takes to exit is up to the kernel.
+// A node that restarts closes its encoder after it has stopped answering. How long a starved child takes to exit is up to the kernel.
 func TestClosingDoesNotWaitForAStarvedChild(t *testing.T) {
+	const alone = "IN_A_PROCESS_OF_ITS_OWN" // since Abandon is for good
+	if os.Getenv(alone) == "" {
+		t.Setenv(alone, "1")
+		out, err := exec.CommandContext(t.Context(), os.Args[0], "-test.run", "^"+t.Name()+"$").CombinedOutput()
+		require.NoError(t, err, string(out))
+		return
+	}
 	e := newEncoder(t)
 	start(e, half(media.R1080, 1, 0), encode.Pace{Width: 1, Priority: media.Prewarm}).awaitProgress(t)
 	threads, err := os.ReadDir(fmt.Sprintf("/proc/%d/task", onlyChild(t, os.Getpid())))
@@ -45,6 +52,7 @@ func TestClosingDoesNotWaitForAStarvedChild(t *testing.T) {
 	time.Sleep(time.Second)
 
 	began := time.Now()
+	child.Abandon()
 	require.NoError(t, e.Close())
-	known.Excess(t, time.Since(began), 200*time.Millisecond, time.Minute)
+	require.Less(t, time.Since(began), 200*time.Millisecond)
 }
