@@ -152,6 +152,9 @@ func (f *fleet) Leader() (member.ID, member.Epoch) {
 	return n.Leader, n.Epoch
 }
 
+// Joining lists nobody, since the members never change.
+func (*fleet) Joining() []member.ID { return nil }
+
 // fillLedger imports the catalogue, and makes the origins' receipts count.
 func (f *fleet) fillLedger(ctx context.Context) error {
 	for began := time.Now(); f.leader.Load().Leader == member.None; time.Sleep(50 * time.Millisecond) {

@@ -7,9 +7,9 @@ package demand
 import (
 	"context"
 	"sync"
-	"sync/atomic"
 	"time"
 
+	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/sleep"
 )
 
@@ -20,18 +20,18 @@ func (c *Client) watchAbsent(ctx context.Context) {
 		c.locked(func(now time.Time) { inDoubt = c.table.epochIsInDoubt(now) })
 		if inDoubt {
 			asked := time.Now()
-			stopped := c.countStopped(ctx)
+			stopped := c.findStopped(ctx)
 			c.locked(func(time.Time) { c.table.noteStopped(asked, stopped) })
 		}
 	}
 }
 
-// countStopped dials the coordinator too, since its view goes stale behind a cut.
-func (c *Client) countStopped(ctx context.Context) int {
+// findStopped dials the coordinator too, since its view goes stale behind a cut.
+func (c *Client) findStopped(ctx context.Context) (stopped member.Set) {
 	ctx, cancel := context.WithTimeout(ctx, slowMajority/2)
 	defer cancel()
 	var dials sync.WaitGroup
-	var stopped atomic.Int32
+	var mu sync.Mutex
 	view := c.view.Load()
 	for _, m := range c.Net.Members() {
 		if view.Up.Has(m.ID) && m.ID != view.Coordinator {
@@ -39,10 +39,12 @@ func (c *Client) countStopped(ctx context.Context) int {
 		}
 		dials.Go(func() {
 			if c.Net.Refuses(ctx, m.ID) {
-				stopped.Add(1)
+				mu.Lock()
+				defer mu.Unlock()
+				stopped.Add(m.ID)
 			}
 		})
 	}
 	dials.Wait()
-	return int(stopped.Load())
+	return stopped
 }

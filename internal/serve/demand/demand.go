@@ -97,9 +97,10 @@ type Ledger interface {
 	Setting(name string) ([]byte, bool)
 }
 
-// Leadership says who the coordinator is.
+// Leadership says who the coordinator is, and which members have no vote for it yet.
 type Leadership interface {
 	Leader() (member.ID, member.Epoch)
+	Joining() []member.ID
 }
 
 // Config wires a Client.
@@ -165,7 +166,7 @@ func (c *Client) tick(now time.Time) {
 			c.table.Reconnected()
 		}
 	}
-	c.table.SetMembers(c.Net.Self(), len(c.Net.Members()))
+	c.table.SetMembers(c.Net.Self(), len(c.Net.Members()), c.Consensus.Joining()...)
 	c.table.ReadLog(now, c.Ledger)
 	c.table.Tick(now)
 }

@@ -32,13 +32,16 @@ func request() demand.Request { return demand.Request{Title: title, Key: key, Ar
 // rig is an origin on node 1, with a coordinator that the test plays on node 2 or 3.
 type rig struct {
 	*demand.Client
-	peers  *peertest.Cluster
-	leader atomic.Uint32
-	pause  func()
-	asks   [4]chan wire.Ask
+	peers   *peertest.Cluster
+	leader  atomic.Uint32
+	joining atomic.Pointer[[]member.ID]
+	pause   func()
+	asks    [4]chan wire.Ask
 }
 
 func (r *rig) Leader() (member.ID, member.Epoch) { return member.ID(r.leader.Load()), 1 }
+
+func (r *rig) Joining() []member.ID { return *r.joining.Load() }
 
 func (*rig) Record(media.Key) (ledger.Record, bool, error) { return record, true, nil }
 
@@ -56,6 +59,7 @@ func (*rig) Setting(string) ([]byte, bool) { return nil, false }
 func newRig(t *testing.T, view wire.View) *rig {
 	r := &rig{peers: peertest.InMemory(t, 3)}
 	r.leader.Store(2)
+	r.joining.Store(new([]member.ID))
 	for id := member.ID(2); id <= 3; id++ {
 		r.asks[id] = make(chan wire.Ask, 10_000)
 		r.peers.Net(id).Handle(peer.Uplink, func(_ member.ID, data []byte) {

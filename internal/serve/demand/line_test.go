@@ -17,6 +17,8 @@ type ledByTwo struct{}
 
 func (ledByTwo) Leader() (member.ID, member.Epoch) { return 2, 1 }
 
+func (ledByTwo) Joining() []member.ID { return nil }
+
 // The table's clock stands still, so only the new connection can be the cause.
 func TestAWaitIsRestatedOnceItsConnectionIsReplaced(t *testing.T) {
 	peers, now, asks := peertest.New(t, 2), time.Now(), 0

@@ -4,16 +4,31 @@ package demand
 // for which viewers who are watching get unsaved bytes, from one that has gone and may have elected another coordinator.
 
 import (
+	"slices"
 	"time"
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/dispatch/wire"
 )
 
-// SetMembers tells the table which node it is on, and how many the cluster has.
-func (t *Table) SetMembers(self member.ID, members int) { t.self, t.members = self, members }
+// SetMembers tells the table which node it is on, how many the cluster has, and which of those have no vote yet.
+func (t *Table) SetMembers(self member.ID, members int, joining ...member.ID) {
+	t.self, t.voters, t.joining = self, members-len(joining), joining
+}
 
-func (t *Table) majority() int { return t.members/2 + 1 }
+func (t *Table) majority() int { return t.voters/2 + 1 }
+
+func (t *Table) hasVote() bool { return !slices.Contains(t.joining, t.self) }
+
+func (t *Table) countVoters(nodes member.Set) int {
+	count := nodes.Len()
+	for _, id := range t.joining {
+		if nodes.Has(id) {
+			count--
+		}
+	}
+	return count
+}
 
 // UnconfirmedFor is the time since a coordinator that hears this node was last known to be able to commit.
 func (t *Table) UnconfirmedFor(now time.Time) time.Duration { return now.Sub(t.confirmed) }
@@ -39,7 +54,7 @@ func (t *Table) hearOfMajority(now time.Time, m *wire.Answers) {
 
 	switch {
 	case m.View == nil:
-	case m.View.Up.Len() > t.majority():
+	case t.countVoters(m.View.Up) > t.majority():
 		t.bareSince = time.Time{}
 	case t.bareSince.IsZero():
 		t.bareSince = now
@@ -69,10 +84,10 @@ func (t *Table) epochIsInDoubt(now time.Time) bool {
 	return len(t.waits) > 0 && now.Sub(t.followed) >= slowMajority/2 && t.wasBare() && t.mayHaveMajority(now)
 }
 
-// noteStopped takes how many members were not running at some time. That counts if the rest are a bare majority, which
-// can't do without this node. If they seem fewer, a firewall may be refusing on behalf of nodes that run.
-func (t *Table) noteStopped(at time.Time, stopped int) {
-	if t.members-stopped == t.majority() {
+// noteStopped takes the members that were not running at some time. That counts if the other voters are a bare majority,
+// which can't do without this node. If they seem fewer, a firewall may be refusing on behalf of nodes that run.
+func (t *Table) noteStopped(at time.Time, stopped member.Set) {
+	if t.hasVote() && t.voters-t.countVoters(stopped) == t.majority() {
 		t.othersStopped = at
 	}
 }
@@ -84,8 +99,8 @@ func (t *Table) mayHaveMajority(now time.Time) bool {
 	if t.UnconfirmedFor(now) >= slowestMajority {
 		return false
 	}
-	up := t.view.Up.Len()
-	isNeeded := t.view.Up.Has(t.self) && up <= t.majority()
+	up := t.countVoters(t.view.Up)
+	isNeeded := t.hasVote() && t.view.Up.Has(t.self) && up <= t.majority()
 	wasMissed := up > 0 && up < t.majority()
 	return now.Sub(t.heard) < outageAfter || isNeeded || wasMissed
 }

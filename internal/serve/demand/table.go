@@ -48,7 +48,8 @@ type Table struct {
 	send func(d *wire.Demand, hurry bool) bool
 
 	self    member.ID
-	members int
+	voters  int
+	joining []member.ID // the members that have no vote yet
 
 	born, beat    time.Time
 	served        fading.Map[visit, int]              // requests that have not been continued
