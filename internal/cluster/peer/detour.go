@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
@@ -24,14 +25,15 @@ const checksPerTiming = 16
 // A path is the way to one node: direct, or a detour through a go-between. The connections that
 // were dialled on a path end with it.
 type path struct {
-	via    member.ID // None if it is direct
-	serial uint16    // tells it from the link's last path
-	ctx    context.Context
-	end    context.CancelFunc
+	via  member.ID     // None if it is direct
+	pool atomic.Uint32 // numbers its pool of HTTP connections, and tells that from the link's earlier ones
+	ctx  context.Context
+	end  context.CancelFunc
 }
 
-func (n *Network) newPath(via member.ID, serial uint16) *path {
-	p := &path{via: via, serial: serial}
+func (n *Network) newPath(via member.ID, pool uint32) *path {
+	p := &path{via: via}
+	p.pool.Store(pool)
 	p.ctx, p.end = context.WithCancel(n.ctx)
 	return p
 }
@@ -70,7 +72,7 @@ func (l *link) reroute(from *path, via member.ID, dead time.Time) {
 	if via == from.via {
 		return
 	}
-	to := l.net.newPath(via, from.serial+1)
+	to := l.net.newPath(via, from.pool.Load()+1)
 	if !l.way.CompareAndSwap(from, to) {
 		to.end()
 		return

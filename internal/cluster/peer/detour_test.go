@@ -194,7 +194,7 @@ func TestASlowHandlerGetsNoDetour(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, resp.Body.Close())
 	require.EqualValues(t, 1, calls.Load())
-	require.Zero(t, s.nets[0].link(2).path().serial)
+	require.Zero(t, s.nets[0].link(2).path().pool.Load())
 }
 
 func TestAnotherGoBetweenTakesOverFromADeadOne(t *testing.T) {

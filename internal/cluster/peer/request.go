@@ -28,22 +28,30 @@ func (n *Network) Do(ctx context.Context, to member.ID, method, path string, bod
 	l := n.link(to)
 	watch := watchRequest(l)
 	for {
-		// With its serial for a port, each path has a pool of connections to itself.
 		way := l.path()
-		var pooled atomic.Bool
-		traced := httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GetConn: func(string) { pooled.Store(false) }, GotConn: func(c httptrace.GotConnInfo) { pooled.Store(c.WasIdle) }})
-		req, err := http.NewRequestWithContext(traced, method, fmt.Sprintf("http://%s:%d%s", to, way.serial, path), bytes.NewReader(body))
+		pool := way.pool.Load()
+		traced := httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
+			GetConn: func(string) { watch.reused.Store(nil) },
+			GotConn: func(c httptrace.GotConnInfo) {
+				if c.WasIdle {
+					watch.reused.Store(&reuse{c.Conn.(callConn).socket, way, pool, time.Now()})
+				}
+			},
+		})
+		// net/http keeps a pool for each port, so the pool's number stands for one.
+		req, err := http.NewRequestWithContext(traced, method, fmt.Sprintf("http://%s:%d%s", to, uint16(pool), path), bytes.NewReader(body))
 		if err != nil {
 			watch.stop()
 			return nil, err
 		}
 		req.Header.Set("User-Agent", "")
 		resp, err := n.calls.client.RoundTrip(req)
+		pooled := watch.reused.Swap(nil) != nil
 		if err == nil {
 			resp.Body = watchedBody{resp.Body, watch}
 			return resp, nil
 		}
-		mayWorkNow := way != l.path() || pooled.Load()
+		mayWorkNow := way != l.path() || pooled
 		if !mayWorkNow || method == http.MethodPost || ctx.Err() != nil {
 			watch.stop()
 			return nil, fmt.Errorf("reach %s: %w", to, err)
@@ -51,9 +59,27 @@ func (n *Network) Do(ctx context.Context, to member.ID, method, path string, bod
 	}
 }
 
+// reuse is a connection that a request has taken from a pool.
+type reuse struct {
+	socket *socket
+	way    *path
+	pool   uint32
+	since  time.Time
+}
+
+// endIfDead gives the connection as long to show life as a dial has. If it shows none, a firewall may have
+// forgotten it, and then the rest of its pool too.
+func (r *reuse) endIfDead() {
+	if time.Since(r.since) >= dialTimeout && unansweredFor(r.socket.Conn, dialTimeout) {
+		r.way.pool.CompareAndSwap(r.pool, r.pool+1)
+		r.socket.Close()
+	}
+}
+
 // watch has a node probed for as long as a request to it makes no progress.
 type watch struct {
 	patience time.Duration
+	reused   atomic.Pointer[reuse] // while the request waits on one for its reply
 
 	mu    sync.Mutex
 	timer *time.Timer // nil once the request has ended
@@ -65,6 +91,9 @@ func watchRequest(l *link) *watch {
 	defer w.mu.Unlock()
 	w.timer = time.AfterFunc(w.patience, func() {
 		l.suspect()
+		if r := w.reused.Load(); r != nil {
+			r.endIfDead()
+		}
 		w.restart()
 	})
 	return w

@@ -11,16 +11,28 @@ import (
 // setAckTimeout has the kernel drop a connection whose data stays unacknowledged. Unlike
 // pings, this costs nothing when idle and does not mistake a busy process for a dead one.
 func setAckTimeout(conn net.Conn, timeout time.Duration) {
+	control(conn, func(fd int) {
+		// Where this fails, the write deadline and TCP keep-alives still end the connection.
+		_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(timeout.Milliseconds()))
+	})
+}
+
+// unansweredFor reports whether the kernel is sending data again, and has had no acknowledgement for so long.
+func unansweredFor(conn net.Conn, long time.Duration) (unanswered bool) {
+	control(conn, func(fd int) {
+		info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO)
+		unanswered = err == nil && info.Retransmits > 0 && time.Duration(info.Last_ack_recv)*time.Millisecond >= long
+	})
+	return unanswered
+}
+
+// control gives use the connection's socket, unless it is closed or is a tunnel.
+func control(conn net.Conn, use func(fd int)) {
 	socket, ok := conn.(syscall.Conn)
 	if !ok {
 		return
 	}
-	raw, err := socket.SyscallConn()
-	if err != nil {
-		return
+	if raw, err := socket.SyscallConn(); err == nil {
+		_ = raw.Control(func(fd uintptr) { use(int(fd)) })
 	}
-	// Where this fails, the write deadline and TCP keep-alives still end the connection.
-	_ = raw.Control(func(fd uintptr) {
-		_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(timeout.Milliseconds()))
-	})
 }

@@ -7,6 +7,7 @@ import (
 	"io"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 )
 
@@ -42,6 +43,7 @@ func (s *stream) read() {
 		if errors.Is(err, io.EOF) {
 			s.retire() // the peer still reads, so let a write in progress finish
 		}
+		s.distrustPoolAfter(err)
 		if err != nil || !s.link.deliver(s, m) {
 			return
 		}
@@ -61,10 +63,19 @@ func (s *stream) write(batch []message) error {
 		err = writeMessages(s.conn, batch)
 	}
 	if err != nil {
+		s.distrustPoolAfter(err)
 		s.link.stopWriting(s)
 		s.abort()
 	}
 	return err
+}
+
+// distrustPoolAfter has requests begin a new pool, if err says that the stream's data went unacknowledged.
+// What ended the stream has likely ended the idle connections beside it. Requests that are under way go on.
+func (s *stream) distrustPoolAfter(err error) {
+	if errors.Is(err, syscall.ETIMEDOUT) {
+		s.link.path().pool.Add(1)
+	}
 }
 
 // retire ends the stream without losing a message: each end stops writing, says so, and
