@@ -27,7 +27,9 @@ const (
 )
 
 // claimQuestionsPerTick is this node's share of clusterClaimQuestions.
-func (t *Table) claimQuestionsPerTick() int { return max(1, clusterClaimQuestions/max(1, t.voters+len(t.joining))) }
+func (t *Table) claimQuestionsPerTick() int {
+	return max(1, clusterClaimQuestions/max(1, t.voters+len(t.joining)))
+}
 
 // hearUnrecorded takes the claims of segments that wait for their commit.
 func (t *Table) hearUnrecorded(claims []saved.Claim) {
