@@ -57,6 +57,10 @@ func (r *response) slowest() time.Duration {
 	return slices.Max(r.waits[:])
 }
 
+// lapsed reports whether one wait in memory stands out from the node's own best, as after a lost packet. A node that is
+// always slow, or has been silent for long, has not lapsed.
+func (r *response) lapsed() bool { return standsOut(slices.Max(r.waits[:]), slices.Min(r.waits[:])) }
+
 func (r *response) noteWait(now time.Time) {
 	r.waits[r.round] = max(r.waits[r.round], r.wait(now))
 }

@@ -251,11 +251,13 @@ func (r *replica) judge() {
 	}
 	j.own.renew(r.now)
 	// A node that has given the leader up as silent is in an election already. It can't win that while other
-	// monitors are content, so once a detour has had its time, half of them will do, unless they are all behind one link.
+	// monitors are content, so once a detour has had its time, half of them will do, unless they are all behind
+	// one link, or this one's own links are in doubt.
 	known, _ := r.Leader()
 	mostComplain := complaining > size/2
 	halfComplain := complaining >= max(2, (size+1)/2)
-	credible := independent || mostComplain
+	halfWillDo := independent && !r.ownLinksInDoubt()
+	credible := halfWillDo || mostComplain
 	stranded := wait>>r.ousting.inVain >= strandedAfter && complaining < prompt && halfComplain && credible
 	persistent := known != member.None && mostComplain && r.now.Sub(earliest(since, j.own.first)) >= silence-late
 	if stranded || persistent {
@@ -266,6 +268,22 @@ func (r *replica) judge() {
 		r.broadcast(verdict, nil)
 		r.onOusting(verdict)
 	}
+}
+
+// ownLinksInDoubt reports whether this monitor has had a lapse that the leader's trouble does not explain. TCP doubles
+// its pause each time that a packet is lost again. So a lossy monitor may wait 200 ms for the other monitors, and by
+// chance 1.4 s for a sound leader.
+func (r *replica) ownLinksInDoubt() bool {
+	j := r.leaderCheck
+	return slices.ContainsFunc(j.monitors, func(p *pinged) bool {
+		return p.lapsed() && !r.behindTheLinkOf(j.leader.id, p.id)
+	})
+}
+
+// behindTheLinkOf reports whether a node is on a leader's host, while this one is not.
+func (r *replica) behindTheLinkOf(leader, id member.ID) bool {
+	host := r.membership().host
+	return host(id) == host(leader) && host(r.self) != host(leader)
 }
 
 // onOusting ends the term for this node, whether it leads or follows.
@@ -289,11 +307,8 @@ func (r *replica) leaderWasOusted() bool {
 
 // sharesTheTrouble reports whether a node is the leader that was just ousted, or is on that host while this one is not.
 func (r *replica) sharesTheTrouble(id member.ID) bool {
-	m := r.membership()
-	beside := func(id member.ID) bool { return m.host(id) == m.host(r.ousting.leader) }
 	if !r.leaderWasOusted() {
 		return false
 	}
-	behindTheSameLink := beside(id) && !beside(r.self)
-	return id == r.ousting.leader || behindTheSameLink
+	return id == r.ousting.leader || r.behindTheLinkOf(r.ousting.leader, id)
 }

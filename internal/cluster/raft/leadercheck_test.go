@@ -263,6 +263,57 @@ func TestTwoJurorsBehindOneLossyLinkOustNoSoundLeader(t *testing.T) {
 	})
 }
 
+// A lost packet costs 200 ms, and one that is lost three times costs 1.4 s. So two lossy monitors may well find the
+// leader far later than the rest.
+func TestTwoMonitorsWithLapsesOnOtherLinksOustNoSoundLeader(t *testing.T) {
+	underLoad(t, []int{5}, func(t *testing.T, s *sim, leader member.ID) {
+		lossy, began := without(s.all(), leader)[:2], time.Now()
+		s.net.change(func() {
+			s.net.holdUp = func(from, to member.ID) time.Duration {
+				switch {
+				case !around(lossy...)(from, to):
+					return 0
+				case to == leader:
+					return max(0, 1400*time.Millisecond-time.Since(began))
+				case slices.Contains(lossy, from) && time.Since(began) < heartbeat:
+					return late
+				}
+				return 0
+			}
+		})
+		time.Sleep(2 * memory)
+		require.Zero(t, s.oustings())
+		require.Equal(t, 1, s.epochs())
+	})
+}
+
+// None of these troubles suggests that the two monitors lose packets themselves.
+func TestHalfOfTheMonitorsOustALeaderBesideOtherTrouble(t *testing.T) {
+	const besideLeader, elsewhere = 0, 1
+	for name, trouble := range map[string]func(s *sim, others []member.ID){
+		"a dead monitor": func(s *sim, others []member.ID) { s.crash(others[elsewhere]) },
+		"long links": func(s *sim, _ []member.ID) {
+			s.net.change(func() { s.net.delay = 140 * time.Millisecond })
+		},
+		"lapses on the leader's host": func(s *sim, others []member.ID) {
+			s.starve(func(*simNode) time.Duration { return loyalty * time.Duration(time.Now().Second()%2) }, others[besideLeader])
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			simulateOf(t, 1, []member.ID{1, 2, 26, 27, 51}, func(s *sim) {
+				s.start(s.all()...)
+				leader := s.converge()
+				require.Equal(s.t, member.ID(1), leader)
+				time.Sleep(2 * memory)
+				trouble(s, []member.ID{2, 26})
+				time.Sleep(2 * memory)
+				s.cut(func(from, to member.ID) bool { return to == leader && from > 26 })
+				s.eventually(1200*time.Millisecond, "an ousting", func() bool { return s.oustings() > 0 })
+			})
+		})
+	}
+}
+
 func TestTwoJurorsOnOneLossyHostOustNoSoundLeader(t *testing.T) {
 	simulateOf(t, 1, []member.ID{1, 2, 26, 27, 51}, func(s *sim) {
 		s.start(s.all()...)
