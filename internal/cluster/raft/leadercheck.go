@@ -128,6 +128,13 @@ func (r *replica) chooseMonitors(leader member.ID) {
 	}
 }
 
+// stampAt gives the stamp of a ping. Stamps count from one, because a hello without a stamp is no ping.
+func (j *leaderCheck) stampAt(t time.Time) stamp { return stamp(t.Sub(j.began).Microseconds()) + 1 }
+
+func (j *leaderCheck) timeOf(s stamp) time.Time {
+	return j.began.Add(time.Duration(s-1) * time.Microsecond)
+}
+
 func (j *leaderCheck) all() []*pinged { return append(slices.Clip(j.monitors), j.leader) }
 
 func (j *leaderCheck) find(id member.ID) *pinged {
@@ -152,7 +159,7 @@ func (r *replica) checkLeader() time.Time {
 	for _, p := range j.all() {
 		p.beginRound(r.now)
 	}
-	ping := &message{Kind: kindHello, Term: j.term, Stamp: stamp(r.now.Sub(j.began).Microseconds()) + 1}
+	ping := &message{Kind: kindHello, Term: j.term, Stamp: j.stampAt(r.now)}
 	r.judge()
 	ping.Reject, ping.New = r.now.Sub(j.own.last) < heartbeat, r.shutOut(j)
 	for _, p := range j.all() {
@@ -206,7 +213,7 @@ func (r *replica) onPong(from member.ID, m *message) {
 	if j == nil || j.term != m.Term || j.term != r.state.Term {
 		return
 	}
-	p, sent := j.find(from), j.began.Add(time.Duration(m.Stamp)*time.Microsecond)
+	p, sent := j.find(from), j.timeOf(m.Stamp)
 	if p == nil || sent.Sub(r.now) > time.Millisecond {
 		return
 	}

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus/testutil"
@@ -111,6 +112,16 @@ func TestALeaderThatHalfWorksGivesWay(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The first ping that gets no answer leaves within a heartbeat.
+func TestALeaderIsOustedOnceAPingHasWaitedAsLongAsASilence(t *testing.T) {
+	underLoad(t, []int{3, 5}, func(t *testing.T, s *sim, leader member.ID) {
+		s.cut(func(_, to member.ID) bool { return to == leader })
+		time.Sleep(heartbeat + silence)
+		synctest.Wait()
+		require.NotZero(t, s.oustings())
+	})
 }
 
 // The others keep the leader's majority and refuse every candidate, while these two would turn unready.
