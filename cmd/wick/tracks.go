@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"path/filepath"
+	"slices"
 	"strings"
 	"text/tabwriter"
 
@@ -132,6 +133,10 @@ func printTrackResult(cmd *cobra.Command, done string, result api.TrackResult) {
 	affected := printable(strings.Join(tracks, ", "))
 	if result.Unchanged {
 		fmt.Fprintf(cmd.OutOrStdout(), "Revision %d of %s has %s like that already.\n", result.Revision, result.ID, affected)
+		return
+	}
+	if slices.Contains(result.Notes, api.StagedNote) {
+		fmt.Fprintf(cmd.OutOrStdout(), "%s %s in revision %d of %s, which viewers don't get until you promote it.\n", done, affected, result.Revision, result.ID)
 		return
 	}
 	fmt.Fprintf(cmd.OutOrStdout(), "%s %s. New viewers of %s get revision %d.\n", done, affected, result.ID, result.Revision)
