@@ -171,7 +171,7 @@ func TestLanguagesWithOneNumberAreToldApartByTheirOtherWords(t *testing.T) {
 }
 
 // numberedLanguages makes a master of mono streams, each titled "Language" and one of the counts. Each has a tone,
-// unless its kind is s, for silent. Kinds L and R are labelled as those sides.
+// unless its kind is s, for silent. Kinds L and R are labelled as those sides, and = has the first stream's tone.
 func numberedLanguages(t *testing.T, counts, kinds string) string {
 	path := filepath.Join(t.TempDir(), "a.mov")
 	inputs, options := []string{"-f", "lavfi", "-i", picture("96:54", "5", 22)}, strings.Fields("-c:v mpeg2video -map 0 -c:a pcm_s24le")
@@ -180,7 +180,10 @@ func numberedLanguages(t *testing.T, counts, kinds string) string {
 		if n >= 3 { // the fourth pitch is an LFE's
 			tone++
 		}
-		sound := chord(tone, 1, map[rune]string{'L': "FL", 'R': "FR", 'p': "FC", 's': "FC"}[kind])
+		if kind == '=' {
+			tone = 0
+		}
+		sound := chord(tone, 1, map[rune]string{'L': "FL", 'R': "FR", 'p': "FC", 's': "FC", '=': "FC"}[kind])
 		if kind == 's' {
 			sound += ",volume=0"
 		}
@@ -196,6 +199,8 @@ func TestANumberCountsLanguagesUnlessItMayCountChannels(t *testing.T) {
 	for name, c := range map[string]struct{ counts, kinds, want string }{
 		"six languages":           {"123456", "pppppp", "B...... .B..... ..B.... ....B.. .....B. ......B"},
 		"5.1 with only its front": {"123456", "pppsss", "LRB 012"},
+		"two of six are used":     {"123456", "ppssss", "B. .B .. .. .. .."},
+		"two of eight are used":   {"12345678", "ppssssss", "B. .B .. .. .. .. .. .."},
 		"stereo and mono":         {"112", "LRp", "LR. ..B"},
 		"the same with letters":   {"AAB", "LRp", "LR. ..B"},
 		"three channels":          {"123", "LRp", "LRB"},
@@ -206,6 +211,12 @@ func TestANumberCountsLanguagesUnlessItMayCountChannels(t *testing.T) {
 			assertTracks(t, e, probe(t, e, numberedLanguages(t, c.counts, c.kinds)), c.want)
 		})
 	}
+}
+
+func TestTwoNumberedChannelsThatSoundLikeStereoStayOneMix(t *testing.T) {
+	t.Parallel()
+	_, notes := probePrepared(t, newEncoder(t), numberedLanguages(t, "123456", "p=ssss"), recipe.Preparation{})
+	assert.Contains(t, notes, "are taken for one mix")
 }
 
 func TestEightNumberedLanguagesThatMayHoldAMixNeedALayout(t *testing.T) {

@@ -318,11 +318,14 @@ func countLanguages(streams []*stream) {
 }
 
 // mayHoldSurround reports whether any six of these mono streams in a row have an LFE, or leave its place unused.
+// An unused place says nothing unless there is a centre, or a left and right that sound like stereo.
 func (m mix) mayHoldSurround() bool {
 	for ; len(m) >= surroundChannels; m = m[1:] {
 		six := m[:surroundChannels]
-		contents := six.contents()
-		if contents[bassPlace] == silent || slices.Contains(contents, bass) || six.sounds5point1(nil) {
+		contents, levels := six.contents(), six.levels()
+		hasFront := contents[centrePlace] != silent || levels[0].likeStereo(levels[1])
+		leavesBassUnused := hasFront && contents[bassPlace] == silent
+		if leavesBassUnused || slices.Contains(contents, bass) || six.sounds5point1(nil) {
 			return true
 		}
 	}
