@@ -194,8 +194,9 @@ func (r *Import) decide(c *change, f *finding, titleState *ledger.TitleState) er
 		}
 	}
 	difference, err := f.difference(old)
+	hasSameMedia := old != nil && err == nil && difference == "" && !r.mustReencode(old) && !f.leavesMasterBehind(old)
 	switch {
-	case old != nil && err == nil && difference == "" && !r.mustReencode(old) && !f.leavesMasterBehind(old):
+	case hasSameMedia && !r.mustFollowRemoved(f, old, titleState):
 		noteValues()
 		r.update(c, f, old, &title, edit, overtaken, titleState.Current.ID)
 		return nil
@@ -219,6 +220,9 @@ func (r *Import) decide(c *change, f *finding, titleState *ledger.TitleState) er
 	notes, err := r.planRevision(&title, f, old)
 	if err != nil {
 		return err
+	}
+	if hasSameMedia {
+		notes = append(notes, followsRemovedNote)
 	}
 	c.Titles = append(c.Titles, title)
 	c.Relocate = append(c.Relocate, f.movesIfRevised...)

@@ -9,6 +9,7 @@ import (
 
 	"github.com/wick-cluster/wick/internal/encode/packaging"
 	"github.com/wick-cluster/wick/internal/encode/source"
+	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/media"
 	"github.com/wick-cluster/wick/internal/operate/admin/revise"
 	"github.com/wick-cluster/wick/internal/operate/api"
@@ -57,6 +58,21 @@ func (f *finding) differenceOfTracks(old *media.Title) (string, error) {
 		return "", err
 	}
 	return cmp.Or(old.Plan.Difference(f.plan), "its tracks"), nil
+}
+
+const followsRemovedNote = "A file whose tracks you removed has moved or changed. They stay out, and this revision records the file as it is now."
+
+// mustFollowRemoved reports whether a row that gives a title the same tracks needs a revision all the same, since a
+// removed file would otherwise be lost sight of. That is not worth staging a title for, or replacing what is staged.
+func (r *Import) mustFollowRemoved(f *finding, old *media.Title, state *ledger.TitleState) bool {
+	isProbed := f.plan != nil && f.plan.Source != nil
+	wouldStage := r.Stage && state.Availability.Held == ""
+	if !isProbed || !r.Replace || r.onlyProfile || wouldStage || old.ID != state.Current.ID || r.unseen(state.Decided.Media) {
+		return false
+	}
+	noted := f.withRemovals(old)
+	wanted := revise.Wanted(noted, *f.plan)
+	return revise.FollowsRemoved(noted, &wanted)
 }
 
 // probeAdded has the newest encoder plan the files that an operator added to a title, so that no track of a

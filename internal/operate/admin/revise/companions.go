@@ -49,6 +49,12 @@ func (c companion) part() string {
 	return part
 }
 
+// digest is its content, with no part.
+func (c companion) digest() string {
+	digest, _, _ := strings.Cut(c.content, "#")
+	return digest
+}
+
 // file is its path, with no part.
 func (c companion) file() string { return strings.TrimSuffix(c.path, "#"+c.part()) }
 
@@ -165,6 +171,7 @@ func wanted(old *media.Title, probed media.Plan) (_ media.Plan, notes []string) 
 		}
 		return slices.Contains(c.out, e.Rendition)
 	}
+	var followed []entry
 	found.leaveOut(func(e entry) bool {
 		own := found.companion(e)
 		oldDub, isCorrected := was.otherDubAt(found, e)
@@ -172,23 +179,39 @@ func wanted(old *media.Title, probed media.Plan) (_ media.Plan, notes []string) 
 		if isCorrected {
 			isImported = !oldDub.isAdded()
 		}
+		isItsCopy := func(c companion) bool {
+			if e.isDub() { // a mix that the added file does not list was left out of it
+				return c.digest() == own.digest()
+			}
+			return c.content == own.content
+		}
 		switch {
 		case own == companion{}:
 			return false
-		case !isImported && slices.ContainsFunc(added, func(c companion) bool { return c.content == own.content }):
+		case !isImported && slices.ContainsFunc(added, isItsCopy):
 			return true
 		case isCorrected:
 			return isCorrectedOut(e, was.layoutOf(oldDub))
 		case isImported:
 			return false
-		case slices.ContainsFunc(added, func(c companion) bool { return c.path == own.path }):
+		case !e.isDub() && slices.ContainsFunc(added, func(c companion) bool { return c.path == own.path }):
 			return false // see corrects
 		}
-		if before, isNoted := lastLayout(unwanted, own.file()); isNoted && e.isDub() {
-			return isCorrectedOut(e, before) || found.wasRenamed(e, unwanted)
+		before, isNoted := found.layoutFound(e, was, unwanted)
+		switch {
+		case isNoted && isCorrectedOut(e, before):
+			return true
+		case isNoted && found.isDeliveryOf(e, own.file(), before, unwanted):
+			return false
+		case !isNoted && found.wasRemoved(e, unwanted), found.wasRenamed(e, unwanted):
+			followed = append(followed, e)
+			return true
 		}
-		return found.wasRemoved(e, unwanted) || found.wasRenamed(e, unwanted)
+		return !isNoted && slices.Contains(unwanted, found.oldUnwanted(e))
 	})
+	for _, e := range followed { // after the layouts, which know nothing of these removals
+		found.noteRemoved(e)
+	}
 	if len(old.Plan.Unwanted)+len(added) == 0 {
 		return probed, notes
 	}
@@ -210,14 +233,10 @@ func (l *list) wasRenamed(e entry, unwanted []string) bool {
 // stay out.
 func (l *list) wasRemoved(e entry, unwanted []string) bool {
 	own := l.companion(e)
-	digest, _, _ := strings.Cut(own.content, "#")
-	isNumbered := slices.ContainsFunc(unwanted, func(item string) bool {
-		c := companionIn(item)
-		return c.file() == own.file() && strings.HasPrefix(c.content, digest+"#")
-	})
+	isNumbered := wasRemovedFrom(unwanted, own.file(), own.digest())
 	return slices.ContainsFunc(unwanted, func(item string) bool {
 		if !strings.Contains(item, beforeContent) {
-			return item == l.oldUnwanted(e)
+			return false // see oldUnwanted
 		}
 		removed := companionIn(item)
 		if isNumbered || !e.isDub() {

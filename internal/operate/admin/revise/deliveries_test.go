@@ -17,23 +17,43 @@ import (
 
 // dubbed is a title whose dub is delivered again and again.
 type dubbed struct {
-	t     *testing.T
-	title *media.Title
-	isOld bool // a release up to cluster version 8 takes the steps
-	notes []string
-	moved bool // the file lies in a folder below the master
+	t      *testing.T
+	title  *media.Title
+	isOld  bool // a release up to cluster version 8 takes the steps
+	notes  []string
+	folder string // of the file, below the master's
 }
 
 func (d *dubbed) dub(file string) media.Plan {
 	dub := dubOf(d.t, file, d.isOld)
-	if d.moved {
-		dub.Source.Location = "/audio" + dub.Source.Location
-	}
+	dub.Source.Location = d.folder + dub.Source.Location
 	return dub
 }
 
 func (d *dubbed) add(file string) {
 	d.commit(revise.Add(d.title, new(d.dub(file)), revise.Labels{}))
+}
+
+// removeOthersThan ends a correction: it removes the tracks of a file's earlier deliveries.
+func (d *dubbed) removeOthersThan(file string) {
+	for _, track := range d.title.Plan.Listed[1:] {
+		isListed := d.title.Plan.Track(track.Rendition) != nil
+		if isListed && d.fileOf(track.Rendition) != file {
+			d.commit(revise.Remove(d.title, track.Rendition))
+		}
+	}
+}
+
+func (d *dubbed) fileOf(r media.Rendition) string {
+	return string(d.title.Plan.Files[d.title.Plan.Track(r).File-1].Source.Digest)
+}
+
+// languages has that of each listed track.
+func (d *dubbed) languages() (all []string) {
+	for _, track := range d.title.Plan.Listed[1:] {
+		all = append(all, track.Language)
+	}
+	return all
 }
 
 // deliver imports a file as dubOf describes it. An empty one is missing.
@@ -70,7 +90,7 @@ func follow(t *testing.T, steps string) *dubbed {
 		case step == "upgrade":
 			d.isOld = false
 		case step == "move":
-			d.moved = true
+			d.folder = "/audio"
 		case step == "missing":
 			d.deliver("")
 		case step[0] == '-':
@@ -176,21 +196,75 @@ func TestARemovedMixStaysOutWhenItsFileIsAddedASecondTime(t *testing.T) {
 	d.add("fr  de")
 	require.Equal(t, "0fr", heard(d.title.Plan))
 	d.add("fr   de")
-	known.Bug(t, "should not contain", func(t require.TestingT) { require.NotContains(t, heard(d.title.Plan), "de") })
+	require.Equal(t, "0fr 0fr", heard(d.title.Plan), "the earlier track stays until it is removed")
+	d.removeOthersThan("fr   de")
+	d.add("de es fr")
+	d.removeOthersThan("de es fr")
+	assert.ElementsMatch(t, []string{"es", "fr"}, d.languages())
+}
+
+func TestADubThatWasRemovedWholeIsAddedWhole(t *testing.T) {
+	d := follow(t, "fr de, -1, -0")
+	d.add("fr  de")
+	require.Equal(t, "0fr 1de", heard(d.title.Plan))
+	d.add("fr de es")
+	d.removeOthersThan("fr de es")
+	assert.ElementsMatch(t, []string{"fr", "de", "es"}, d.languages())
+}
+
+func TestADubThatACopyReplacedStaysOut(t *testing.T) {
+	d := follow(t, "fr de, -1")
+	for _, copied := range []string{"fr de", "fr  de"} {
+		d.folder = "/elsewhere"
+		d.add(copied)
+		d.removeOthersThan(copied)
+		d.folder = ""
+		d.deliver("fr de")
+	}
+	d.deliver("fr   de")
+	assert.Equal(t, "0fr", heard(d.title.Plan))
 }
 
 func TestARemovedMixStaysOutWhenItsFileMovesAndIsCorrectedLater(t *testing.T) {
-	for steps, corrected := range map[string]string{"de, -0, move, de": "de ", "fr de, -1, fr, move, fr": "fr  de"} {
-		d := follow(t, steps)
-		require.NotContains(t, heard(d.title.Plan), "de", steps)
-		d.deliver(corrected)
-		known.Bug(t, "should not contain", func(t require.TestingT) { require.NotContains(t, heard(d.title.Plan), "de", steps) })
+	for steps, want := range map[string]string{
+		"de, -0, move, de, de ":                "",
+		"de, -0, de , move, de , de  ":         "",
+		"de, -0, upgrade, move, de, de ":       "",
+		"fr de, -1, fr, move, fr, fr  de":      "0fr",
+		"fr de, -1, move, fr de, -0, fr  de":   "",
+		"fr de, -1, missing, move, fr de, de ": "",
+	} {
+		assert.Equal(t, want, heard(follow(t, steps).title.Plan), steps)
 	}
 }
 
 func TestAMixThatWasInDoubtComesInOnceItIsToldApart(t *testing.T) {
-	d := follow(t, "fr de, -1, fr ? ?, fr es de")
-	known.Bug(t, "Not equal", func(t require.TestingT) { require.Equal(t, "0fr 1es", heard(d.title.Plan)) })
+	for steps, want := range map[string]string{
+		"fr de, -1, fr ? ?, fr es de":                 "0fr 1es",
+		"fr de, -1, fr ? ?, move, fr ? ?, fr es de":   "0fr 1es",
+		"fr de, -1, ? ? ?, move, ? ? ?, fr es de":     "0fr 1es",
+		"fr de, -1, fr ? ?, fr es it":                 "0fr",
+		"fr de, -1, fr ? ?, fr  ? ?":                  "0fr",
+		"fr de, -1, fr de de, fr  de de":              "0fr",
+		"fr de, -1, upgrade, fr de, fr ? ?, fr es de": "0fr",
+	} {
+		assert.Equal(t, want, heard(follow(t, steps).title.Plan), steps)
+	}
+}
+
+// The mix that is left is the first, but only its sound could tell that.
+func TestAWantedMixPlaysOnWhenItsFileDropsAnUntaggedRemovedOne(t *testing.T) {
+	d := follow(t, "? ?, -1, ?")
+	known.Bug(t, "Not equal", func(t require.TestingT) { require.Equal(t, "0", heard(d.title.Plan)) })
+}
+
+// A move tells nothing of which mix it is.
+func TestAMixThatIsInDoubtIsNamedAgainWhenItsFileMoves(t *testing.T) {
+	d := follow(t, "? ?, -1, ?, move, ?")
+	require.Empty(t, heard(d.title.Plan))
+	require.Contains(t, strings.Join(d.notes, " "), "wick catalog track add")
+	d.add("?")
+	assert.Equal(t, "0", heard(d.title.Plan))
 }
 
 func TestAMixThatIsInDoubtComesInAsItsNoteAdvises(t *testing.T) {

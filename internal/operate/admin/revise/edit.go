@@ -90,7 +90,7 @@ func Add(old *media.Title, probed *media.Plan, given Labels) (_ media.Plan, adde
 		for _, r := range added {
 			plan.Track(r).Default = false // a file's own word does not change what viewers get unasked
 		}
-		plan, added, err = supersede(&plan, imported, added)
+		plan, added, err = supersede(&plan, imported, added, l.deliveryBefore(imported, probed, given))
 		if err != nil {
 			return plan, nil, err
 		}
@@ -199,7 +199,7 @@ func Remove(old *media.Title, r media.Rendition) (_ media.Plan, removed []media.
 		}
 	}
 	if first.isDub() {
-		l.base.Unwanted = withLayout(l.base.Unwanted, l.companion(first).file(), l.layoutWithout(first))
+		l.base.Unwanted = listOf(old).noteRemoval(first, l.base.Unwanted)
 	}
 	l.tracks = slices.Delete(l.tracks, from, to)
 	l.replaceLostDefault(&old.Plan)

@@ -60,29 +60,72 @@ func (l *list) isUpToDate(imported []entry, probed *media.Plan) bool {
 	return !slices.ContainsFunc(imported, func(e entry) bool { return l.importedAt(e) != probed.Source.Location || !l.isMadeFrom(e, probed) })
 }
 
+// delivery is what a title knows of the dub that an added file corrects. It has no mixes if there is none.
+type delivery struct {
+	layout
+	binds bool // its removals hold for the added file. Otherwise the operator asks for all of that.
+}
+
+// deliveryBefore knows a dub that is not among the imported tracks by its path.
+func (l *list) deliveryBefore(imported []entry, probed *media.Plan, given Labels) delivery {
+	if probed.Listed[0].Rendition.Kind() != media.Audio {
+		return delivery{}
+	}
+	if len(imported) > 0 && imported[0].isDub() {
+		return delivery{l.layoutOf(imported[0]), true}
+	}
+	file := source.FromMaster(l.master(), probed.Source.Location)
+	before, _ := lastLayout(l.base.Unwanted, file)
+	if last, isListed := l.lastDubAt(file); isListed {
+		before = l.layoutOf(last)
+	}
+	binds := false
+	for i, m := range before.Mixes {
+		before.Mixes[i].listed = nil // an added track keeps its labels, and stays until it is removed
+		if !m.isOut() && given.fits(entry{Track: media.Track{Language: m.Shown}}) {
+			binds = true
+		}
+	}
+	return delivery{before, binds}
+}
+
+// correctAdded notes the layout of an added dub, which is given by any of its tracks.
+func (l *list) correctAdded(dub entry, tracks int, before delivery) (correction, error) {
+	c, mixes := l.correct(dub, before.layout), l.mixesOf(dub)
+	isAllOut := len(c.out) == tracks
+	if before.binds && isAllOut && len(mixes) > 1 {
+		return c, errors.New("each of its mixes may be one that you removed: tag their languages, or add a file with only the one that you want")
+	}
+	if isAllOut || !before.binds { // the operator has asked for just this
+		c.out, c.notes = nil, nil
+		c.next = layout{Digest: dub.file.Source.Digest, Mixes: mixes}.after(before.layout)
+	}
+	l.noteCorrection(dub, c)
+	l.base.Unwanted = withLatestLayout(l.base.Unwanted, l.companion(dub).file(), c.next)
+	return c, nil
+}
+
 // supersede removes an imported file's tracks from a plan, and gives their labels to the added ones. Of those, it
-// keeps and returns the ones that an operator had not removed from the old file.
-func supersede(plan *media.Plan, old []entry, added []media.Rendition) (media.Plan, []media.Rendition, error) {
+// keeps and returns the ones that an operator had not removed from the file's earlier delivery.
+func supersede(plan *media.Plan, old []entry, added []media.Rendition, before delivery) (media.Plan, []media.Rendition, error) {
 	l := listOfPlan(plan)
-	if len(old) == 0 {
+	correctsDub := len(before.Mixes) > 0
+	if len(old) == 0 && !correctsDub {
 		return l.plan(), added, nil
 	}
 	l.base.Unwanted = l.unwanted()
-	oldTrack, newTrack := l.tracks[l.find(old[0].Rendition)], l.tracks[l.find(added[0])]
+	newTrack := l.tracks[l.find(added[0])]
 	var c correction
-	if oldTrack.isDub() && newTrack.isDub() {
-		c = l.correct(newTrack, l.layoutOf(oldTrack))
+	if correctsDub {
+		var err error
+		c, err = l.correctAdded(newTrack, len(added), before)
+		if err != nil {
+			return media.Plan{}, nil, err
+		}
 	} else {
 		c = l.correctSubtitles(old, added)
 	}
-	switch {
-	case len(c.out) < len(added):
-		if newTrack.isDub() {
-			l.noteCorrection(newTrack, c)
-		}
-	case newTrack.isDub() && len(l.mixesOf(newTrack)) > 1:
-		return media.Plan{}, nil, errors.New("each of its mixes may be one that you removed: tag their languages, or add a file with only the one that you want")
-	default: // the operator has asked for just this
+	if len(c.out) == len(added) { // the operator has asked for just this
 		c.out = nil
 	}
 	for _, e := range old {
@@ -107,17 +150,17 @@ func supersede(plan *media.Plan, old []entry, added []media.Rendition) (media.Pl
 	return l.plan(), slices.DeleteFunc(slices.Clone(added), func(r media.Rendition) bool { return slices.Contains(c.out, r) }), nil
 }
 
-// Doubts has notes on the removals and labels that are in doubt, if the probed file replaces an imported dub.
+// Doubts has notes on the removals and labels that are in doubt, if the probed file corrects a dub.
 func Doubts(title *media.Title, probed *media.Plan, given Labels) []string {
 	was := listOf(title)
-	plan, old := was.plan(), was.importedFrom(probed, given)
+	plan, before := was.plan(), was.deliveryBefore(was.importedFrom(probed, given), probed, given)
 	added, err := plan.Attach(probed)
-	if err != nil || len(old) == 0 || !old[0].isDub() || added[0].Kind() != media.Audio {
+	if err != nil || len(before.Mixes) == 0 {
 		return nil
 	}
 	l := listOfPlan(&plan)
-	c := l.correct(l.tracks[l.find(added[0])], was.layoutOf(old[0]))
-	if len(c.out) == len(added) { // see supersede
+	c, err := l.correctAdded(l.tracks[l.find(added[0])], len(added), before)
+	if err != nil {
 		return nil
 	}
 	return c.notes

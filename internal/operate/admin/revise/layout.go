@@ -35,6 +35,10 @@ type mix struct {
 
 func (m mix) isOut() bool { return m.Removed || m.Doubted }
 
+func (d layout) hasWantedMix() bool {
+	return slices.ContainsFunc(d.Mixes, func(m mix) bool { return !m.isOut() })
+}
+
 // withGone adds a removed mix that the file may no longer have.
 func (d layout) withGone(m mix) layout {
 	isIt := func(gone mix) bool { return gone.Removed && gone.Language == m.Language && gone.Shown == m.Shown }
@@ -92,7 +96,7 @@ func (l *list) mixesOf(dub entry) (mixes []mix) {
 
 // layoutOf gives that of a listed dub's file, with what was noted of it earlier.
 func (l *list) layoutOf(dub entry) layout {
-	noted, later := notedLayout(l.base.Unwanted, l.companion(dub).file())
+	noted, later := notedLayout(l.base.Unwanted, l.listedFrom(dub))
 	d := layout{Digest: dub.file.Source.Digest, Mixes: l.mixesOf(dub), Gone: noted.Gone}
 	for i, m := range noted.Mixes {
 		switch {
@@ -128,6 +132,24 @@ func (l *list) layoutWithout(e entry) layout {
 			m.NoPassed = m.NoPassed || slices.ContainsFunc(m.listed[at:], l.isPassed)
 		}
 	}
+	return d
+}
+
+// noteRemoval gives Unwanted the layout of a dub's path, once one of its listed tracks is removed.
+//
+// To remove an earlier delivery's track is the last step of a correction, so it takes nothing from the latest delivery.
+func (l *list) noteRemoval(e entry, unwanted []string) []string {
+	file, without := l.companion(e).file(), l.layoutWithout(e)
+	last, _ := l.lastDubAt(file) // e is listed
+	if sameDigest(&last.file.Source, &e.file.Source) {
+		return withLayout(unwanted, file, without)
+	}
+	return withLatestLayout(unwanted, file, l.layoutOf(last).after(without))
+}
+
+// after gives a layout the removed mixes of an earlier delivery that have no sure heir in it.
+func (d layout) after(earlier layout) layout {
+	d.Gone = successionOf(earlier, d).next(d).Gone
 	return d
 }
 
@@ -181,13 +203,19 @@ func lastLayout(unwanted []string, file string) (_ layout, isNoted bool) {
 	return d, len(d.Mixes) > 0
 }
 
-// withLayout notes a file's layout in place of any earlier one, if anything was ever removed from it.
+// withLayout notes a file's layout in place of any earlier one, if the title has or needs any notes. A wanted file
+// needs its layout then, since the notes may name one of its earlier paths or deliveries.
 func withLayout(unwanted []string, file string, d layout) []string {
-	isEarlier := func(item string) bool { return strings.HasPrefix(item, layoutItem(file)) }
 	hasLoss := func(m mix) bool { return m.isOut() || m.NoSurround || m.NoPassed }
-	if !slices.ContainsFunc(slices.Concat(d.Mixes, d.Gone), hasLoss) && !slices.ContainsFunc(unwanted, isEarlier) {
+	if !slices.ContainsFunc(slices.Concat(d.Mixes, d.Gone), hasLoss) && len(unwanted) == 0 {
 		return unwanted
 	}
+	return withLatestLayout(unwanted, file, d)
+}
+
+// withLatestLayout notes it for any title, for the sake of lastDubAt.
+func withLatestLayout(unwanted []string, file string, d layout) []string {
+	isEarlier := func(item string) bool { return strings.HasPrefix(item, layoutItem(file)) }
 	text, _ := json.Marshal(d) // it has only plain values
 	return append(slices.DeleteFunc(slices.Clone(unwanted), isEarlier), layoutItem(file)+string(text))
 }

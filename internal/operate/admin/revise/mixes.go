@@ -1,7 +1,6 @@
 package revise
 
 import (
-	"bytes"
 	"cmp"
 	"fmt"
 	"slices"
@@ -116,14 +115,16 @@ func (s succession) pair(old, now []int) {
 	}
 }
 
-// mayBeRemoved reports whether a new mix may be a removed one, though it is not its heir.
+// mayBeRemoved reports whether a new mix may be a removed one, though it is not its heir. To be the heir of a mix
+// that was in doubt says nothing either way.
 func (s succession) mayBeRemoved(j int) bool {
 	m, from := s.now[j], slices.Index(s.heirs, j)
+	wasWanted := from >= 0 && !s.old.Mixes[from].isOut()
 	for i, old := range slices.Concat(s.old.Mixes, s.old.Gone) {
 		var mayBeIt bool
 		switch {
 		case !old.Removed:
-		case from >= 0:
+		case wasWanted:
 			isMoreLike := likeness(old, m) > s.likeness(from, j)
 			isUntold := old.Language == "" && contradicts(s.old.Mixes[from], m)
 			mayBeIt = isMoreLike || isUntold
@@ -176,7 +177,7 @@ func (s succession) next(now layout) layout {
 		m := &d.Mixes[j]
 		if from := slices.Index(s.heirs, j); from >= 0 {
 			old := s.old.Mixes[from]
-			m.Removed, m.Doubted, m.NoSurround, m.NoPassed = old.Removed, old.Doubted, old.NoSurround, old.NoPassed
+			m.Removed, m.NoSurround, m.NoPassed = old.Removed, old.NoSurround, old.NoPassed
 		} else {
 			for _, gone := range s.old.Gone {
 				if likeness(gone, *m) > unlike {
@@ -184,7 +185,7 @@ func (s succession) next(now layout) layout {
 				}
 			}
 		}
-		if !m.isOut() {
+		if !m.Removed {
 			m.Doubted = s.mayBeRemoved(j)
 		}
 	}
@@ -241,7 +242,7 @@ func (l *list) correct(dub entry, old layout) correction {
 			}
 		}
 	}
-	if !slices.ContainsFunc(c.next.Mixes, func(m mix) bool { return !m.isOut() }) {
+	if !c.next.hasWantedMix() {
 		c.next = old // so that a better delivery can still be told apart
 	}
 	return c
@@ -261,9 +262,7 @@ func (l *list) lacks(m mix, e entry) bool {
 // noteCorrection tells later imports what stays out of a dub's file. Its tracks' own items serve if it is renamed.
 func (l *list) noteCorrection(dub entry, c correction) {
 	for _, r := range c.out {
-		if item := l.companion(l.tracks[l.find(r)]).asUnwanted(); !slices.Contains(l.base.Unwanted, item) {
-			l.base.Unwanted = append(slices.Clip(l.base.Unwanted), item)
-		}
+		l.noteRemoved(l.tracks[l.find(r)])
 	}
 	l.base.Unwanted = withLayout(l.base.Unwanted, l.companion(dub).file(), c.next)
 }
@@ -279,14 +278,8 @@ func (l *list) otherDubAt(own *list, e entry) (other entry, found bool) {
 		return entry{}, false
 	}
 	place := own.companion(e).file()
-	for _, listed := range l.tracks {
-		if !listed.isDub() || l.companion(listed).file() != place {
-			continue
-		}
-		if bytes.Equal(listed.file.Source.Digest, e.file.Source.Digest) {
-			return entry{}, false
-		}
-		other, found = listed, true
+	if slices.ContainsFunc(l.dubsAt(place), func(listed entry) bool { return sameDigest(&listed.file.Source, &e.file.Source) }) {
+		return entry{}, false
 	}
-	return other, found
+	return l.lastDubAt(place)
 }
