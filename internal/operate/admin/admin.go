@@ -166,7 +166,15 @@ func (h *Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	w.Header().Set("X-Content-Type-Options", "nosniff")
 	w.Header().Set("Wick-Reads", strconv.Itoa(int(member.Newest))) // the commands of 0.4 import nothing without it
 	r = h.asCaller(w, r)
-	if err := h.admit(r); err != nil {
+	if err := h.authorize(r); err != nil {
+		h.refuse(w, r, err)
+		return
+	}
+	if err := h.checkUpgrade(r); err != nil {
+		h.refuseUnlessMade(w, r, err)
+		return
+	}
+	if err := h.readPlace(callerOf(r.Context())); err != nil {
 		h.refuse(w, r, err)
 		return
 	}
@@ -176,14 +184,4 @@ func (h *Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 	h.tellPlace(callerOf(r.Context()))
 	h.serveOnce(w, r)
-}
-
-func (h *Handler) admit(r *http.Request) error {
-	if err := h.authorize(r); err != nil {
-		return err
-	}
-	if err := h.checkUpgrade(r); err != nil {
-		return err
-	}
-	return h.readPlace(callerOf(r.Context()))
 }

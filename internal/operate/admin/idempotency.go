@@ -139,15 +139,7 @@ func (h *Handler) serveOnce(w http.ResponseWriter, r *http.Request) {
 		h.refuse(w, r, refusal(http.StatusBadRequest, "an %s has up to %d bytes", api.IdempotencyHeader, maxIdempotencyKey))
 		return
 	}
-	secret := sha256.Sum256([]byte(bearer(r) + "\n" + key))
-	k := &keyedRequest{secret: secret[:], content: sha256.New(), applied: map[string]int{}}
-	fmt.Fprintln(k.content, r.Method, r.URL.RequestURI())
-	for _, keys := range r.Header.Values(api.ProtectHeader) {
-		fmt.Fprintln(k.content, api.ProtectHeader, keys)
-	}
-	r.Body = hashedBody{io.TeeReader(r.Body, k.content), r.Body}
-	callerOf(r.Context()).keyed = k
-
+	k := attachKey(r, key)
 	first, found := h.findAnswer(k)
 	if found {
 		h.repeatAnswer(w, r, k, first)
@@ -176,6 +168,19 @@ func (h *Handler) serveOnce(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	held.send()
+}
+
+// attachKey makes a request a keyed one, and hashes its body from now on.
+func attachKey(r *http.Request, key string) *keyedRequest {
+	secret := sha256.Sum256([]byte(bearer(r) + "\n" + key))
+	k := &keyedRequest{secret: secret[:], content: sha256.New(), applied: map[string]int{}}
+	fmt.Fprintln(k.content, r.Method, r.URL.RequestURI())
+	for _, keys := range r.Header.Values(api.ProtectHeader) {
+		fmt.Fprintln(k.content, api.ProtectHeader, keys)
+	}
+	r.Body = hashedBody{io.TeeReader(r.Body, k.content), r.Body}
+	callerOf(r.Context()).keyed = k
+	return k
 }
 
 // changesNothing reports whether a request is safe to serve twice. The ledger remembers a limited number of answers,

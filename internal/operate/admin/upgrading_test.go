@@ -2,6 +2,8 @@ package admin
 
 import (
 	"net/http"
+	"net/http/httptest"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -66,4 +68,45 @@ func TestDuringAnUpgradeOtherChangesAreRefused(t *testing.T) {
 	})
 	assert.Equal(t, api.Withdrawn, f.mustTitle(t, "film").State)
 	assert.Empty(t, f.leader.Settings(ledger.PrewarmPaused))
+}
+
+// changeAtAnOldNode makes a change in a cluster of version 8, as a node does that has not been upgraded.
+// It gives the answer, and a function that sends the request to an upgraded node, with a key.
+func changeAtAnOldNode(t *testing.T, route, body string, keepsAnswer bool) (*httptest.ResponseRecorder, func(key string) *httptest.ResponseRecorder) {
+	first := ledger.Command{}.Encode()
+	first[2] = byte(member.Version8)
+	f := newFollowerFrom(t, first)
+	if !keepsAnswer {
+		f.handler.Commit = diesBeforeItAnswers{f}
+	}
+	r, reply := f.request(t.Context(), route, strings.NewReader(body)), httptest.NewRecorder()
+	r.Header.Set(api.IdempotencyHeader, "one")
+	require.NoError(t, f.Barrier(t.Context()))
+	f.handler.serveOnce(reply, f.handler.asCaller(reply, r))
+	require.Equal(t, 2, reply.Code/100, reply.Body.String())
+	require.Equal(t, member.Version8, f.leader.Version())
+	return reply, func(key string) (repeat *httptest.ResponseRecorder) {
+		synctest.Test(t, func(t *testing.T) { repeat = f.sendWith(t, route, body, api.IdempotencyHeader, key) })
+		return repeat
+	}
+}
+
+var changesOfAnOldNode = map[string]string{"POST /tokens/cms": "", "POST /prewarm/pause": "", "PUT /read-lease": `{"length": 40}`}
+
+func TestDuringAnUpgradeARepeatGetsTheFirstAnswer(t *testing.T) {
+	for route, body := range changesOfAnOldNode {
+		first, send := changeAtAnOldNode(t, route, body, true)
+		repeat := send("one")
+		assert.Equal(t, first.Code, repeat.Code, route)
+		assert.Equal(t, first.Body.String(), repeat.Body.String(), route)
+		assert.Equal(t, http.StatusConflict, send("another").Code, route)
+	}
+}
+
+func TestDuringAnUpgradeAChangeThatLostItsAnswerIsNotCalledRefused(t *testing.T) {
+	for route, body := range changesOfAnOldNode {
+		_, send := changeAtAnOldNode(t, route, body, false)
+		assert.Equal(t, http.StatusServiceUnavailable, send("one").Code, route)
+		assert.Equal(t, http.StatusConflict, send("another").Code, route)
+	}
 }
