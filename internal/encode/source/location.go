@@ -43,6 +43,9 @@ func Redact(location string) string {
 // signature matches the names under which the usual stores and CDNs put a signature in a URL's query.
 var signature = regexp.MustCompile(`(?i)^(x-amz-.*|x-goog-.*|awsaccesskeyid|googleaccessid|key-pair-id|policy|expires|signature|sig|s[etpvr]|spr|sk[etvs]|sk[ot]id)$`)
 
+// SamePlace reports whether two locations differ only in what is known to grant access.
+func SamePlace(a, b string) bool { return unsigned(a) == unsigned(b) }
+
 // unsigned is location without what only grants access to it. Any other part of a query may choose the file.
 func unsigned(location string) string {
 	place := Redact(location)
