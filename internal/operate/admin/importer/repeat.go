@@ -68,6 +68,8 @@ func (r *Import) recognizeRepeat(ctx context.Context, c *change, findings []find
 		subject, c.Overtaken = whole(subject), nil
 	} else if made, err := r.WasMade(ctx, subject); !made {
 		return err
+	} else if err := r.noteLossesOfUnfit(c, findings); err != nil {
+		return err
 	}
 	for _, id := range c.unfit {
 		r.add(c, &c.Unchanged, ledger.Edit{ID: id}, "")
@@ -77,6 +79,26 @@ func (r *Import) recognizeRepeat(ctx context.Context, c *change, findings []find
 		return wentIn
 	})
 	c.repeats, c.action = subject, ""
+	return nil
+}
+
+// noteLossesOfUnfit names the unfit rows whose values are overtaken, for a change that is known to have left some out.
+func (r *Import) noteLossesOfUnfit(c *change, findings []finding) error {
+	states, err := r.Ledger.TitleStates(c.unfit)
+	if err != nil {
+		return err
+	}
+	for _, f := range findings {
+		at, isUnfit := slices.BinarySearch(c.unfit, f.ID)
+		if !isUnfit || states[at].Current == nil {
+			continue
+		}
+		title, edit := *states[at].Current, r.editOf(f.Row)
+		title.Availability = states[at].Availability
+		if edit.Yield(&title, states[at].Decided, r.unseen) {
+			c.Overtaken = append(c.Overtaken, string(f.ID))
+		}
+	}
 	return nil
 }
 
