@@ -1,6 +1,7 @@
 package readlease
 
 import (
+	"crypto/rand"
 	"encoding/json"
 	"time"
 
@@ -24,6 +25,8 @@ const (
 type Length struct {
 	Current     time.Duration `json:"current"`
 	Outstanding time.Duration `json:"outstanding,omitempty"`
+	// Reduction tells a first step from another with the same lengths, since each needs a wait of its own.
+	Reduction string `json:"reduction,omitempty"`
 }
 
 // Settings is a ledger, or a view of one.
@@ -49,11 +52,11 @@ func (l Length) ChangedTo(next time.Duration) Length {
 	if next >= l.Longest() {
 		return Length{Current: next}
 	}
-	return Length{Current: next, Outstanding: l.Longest()}
+	return Length{Current: next, Outstanding: l.Longest(), Reduction: rand.Text()}
 }
 
 // Setting is the length as the ledger stores it.
 func (l Length) Setting() ledger.Setting {
-	value, _ := json.Marshal(l) // two integers can't fail
+	value, _ := json.Marshal(l) // numbers and a string can't fail
 	return ledger.Setting{Name: ledger.ReadLease, Value: value}
 }

@@ -141,12 +141,14 @@ func New(cfg Config) *Handler {
 	return h
 }
 
-// Run does the API's own work until ctx ends: it draws the first signing key, and keeps the decisions on the node's disk.
+// Run does the API's own work until ctx ends: it draws the first signing key, keeps the decisions on the node's disk,
+// and finishes reductions of the read lease.
 func (h *Handler) Run(ctx context.Context) {
 	var tasks sync.WaitGroup
 	tasks.Go(func() { h.signer.drawFirstKey(ctx) })
 	tasks.Go(func() { h.merger.keepDecisions(ctx) })
 	tasks.Go(func() { h.merger.mergeGivenUpDisks(ctx) })
+	tasks.Go(func() { h.leases.finishReductions(ctx) })
 	tasks.Wait()
 }
 

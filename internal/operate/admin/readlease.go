@@ -1,13 +1,17 @@
 package admin
 
 import (
+	"context"
 	"net/http"
 	"time"
 
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/ledger/readlease"
 	"github.com/wick-cluster/wick/internal/operate/api"
+	"github.com/wick-cluster/wick/internal/sleep"
 )
+
+const reductionPoll = 2 * time.Second
 
 // leaseHandler shows and sets the length of the read lease.
 type leaseHandler struct {
@@ -43,14 +47,34 @@ func (h *leaseHandler) setReadLeaseLength(r *http.Request, req api.ReadLease) (a
 		h.ReadLease.AwaitLongerLeases(r.Context())
 		return req, nil
 	}
-	if _, err := h.takedowns.awaitTakedown(r.Context()); err != nil {
+	if err := h.finishReduction(r.Context(), next); err != nil {
 		return api.ReadLease{}, err
 	}
-	// If the length has been changed again, the condition fails, and that change takes the second step itself.
-	settled := readlease.Length{Current: next.Current}
-	_, err = h.Commit.Commit(r.Context(), ledger.Command{If: []ledger.Setting{next.Setting()}, Settings: []ledger.Setting{settled.Setting()}})
-	if err != nil {
-		return api.ReadLease{}, outcomeUnknown(err)
-	}
 	return req, nil
+}
+
+// finishReduction takes the second step of a reduction, once no node holds a longer lease.
+func (h *leaseHandler) finishReduction(ctx context.Context, begun readlease.Length) error {
+	if _, err := h.takedowns.awaitTakedown(ctx); err != nil {
+		return err
+	}
+	// If the length has been changed again, the condition fails, and that change takes the second step itself.
+	settled := readlease.Length{Current: begun.Current}
+	_, err := h.Commit.Commit(ctx, ledger.Command{If: []ledger.Setting{begun.Setting()}, Settings: []ledger.Setting{settled.Setting()}})
+	if err != nil {
+		return outcomeUnknown(err)
+	}
+	return nil
+}
+
+// finishReductions has the coordinator take the second steps too, until ctx ends, since a request may end between the two.
+func (h *leaseHandler) finishReductions(ctx context.Context) {
+	for sleep.UntilTick(ctx, reductionPoll) {
+		if leader, _ := h.Consensus.Leader(); leader != h.Self {
+			continue
+		}
+		if length := readlease.LengthIn(h.Ledger); length.Outstanding > 0 {
+			_ = h.finishReduction(ctx, length) // tried again at the next tick
+		}
+	}
 }

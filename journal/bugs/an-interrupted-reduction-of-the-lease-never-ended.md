@@ -1,0 +1,8 @@
+# An interrupted reduction of the lease never ended
+
+- **Found by:** an independent test of the core, by a model.
+- **How it showed:** After Ctrl-C on `wick lease 5s`, every command showed 5 s. A minute later the coordinator died, and a withdrawal waited for 49 s, the old length.
+- **Cause:** Only the request's own handler took the second step, which forgets the old length.
+- **Fix:** The coordinator takes it too, after a wait of its own.
+- **Test:** `TestTheCoordinatorFinishesAReductionOfTheLeaseThatWasAbandoned`.
+- **Cost:** The coordinator reads one setting every 2 s.
