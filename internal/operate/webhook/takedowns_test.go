@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/wick-cluster/wick/internal/known"
 )
 
 func TestATakedownThatWaitsForANodeHoldsUpNoOtherEvent(t *testing.T) {
@@ -50,5 +52,22 @@ func TestTheRetryOfAnEarlierEventTellsNoTakedownTooSoon(t *testing.T) {
 		w.hears(59 * time.Second)
 		w.hears(2*time.Second, "a title.withdrawn withdrawn")
 		require.Empty(t, w.hook.Trouble(w.ledger))
+	})
+}
+
+// A dead node costs each new coordinator a whole lease. The takedown itself held once the first had passed.
+func TestElectionsDoNotHoldBackTheEventOfATakedownThatHolds(t *testing.T) {
+	simulate(t, func(t *testing.T, w *world) {
+		w.takedownTime.Store(int64(30 * time.Second))
+		w.add("a")
+		w.hears(time.Second, "a title.ready")
+		w.withdrawA(true)
+		var heard []string
+		for range 5 {
+			more, _ := w.after(20 * time.Second)
+			heard = append(heard, more...)
+			w.epoch.Add(1)
+		}
+		known.Bug(t, "Should NOT be empty", func(t require.TestingT) { require.NotEmpty(t, heard) })
 	})
 }
