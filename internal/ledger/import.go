@@ -8,6 +8,7 @@ import (
 	"math"
 	"strings"
 
+	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/media"
 )
 
@@ -117,6 +118,9 @@ func (d *catalogTxn) addRevision(id media.TitleID, t *storedTitle, sourced, edit
 		if wasWithdrawn && !listed.Availability.Withdrawn { // only a deletion had withdrawn it
 			listed.Decided.Withdrawn = d.applied
 		}
+		if err := d.endMergedDescription(id, &listed.Decided); err != nil {
+			return err
+		}
 	}
 	d.writeTitle(id, t)
 	if id.Revision() < listed.Revision {
@@ -127,6 +131,25 @@ func (d *catalogTxn) addRevision(id media.TitleID, t *storedTitle, sourced, edit
 	if id.Revision() > listed.Revision || sourced || returns {
 		listed.Revision, listed.Decided.Media, listed.HadSource = id.Revision(), d.applied, false
 		d.writeListing(id, listed)
+	}
+	return nil
+}
+
+// endMergedDescription has an undeletion decide the name and popularity, if a merge has kept those of the deleted title.
+// They would otherwise go into backups as the new title's.
+func (d *catalogTxn) endMergedDescription(id media.TitleID, at *Decisions) error {
+	if d.version < member.Version9 {
+		return nil
+	}
+	title, err := readTitle(d, nil, id.Base())
+	if err != nil || title.Missing() { // nobody deleted that one
+		return err
+	}
+	if stillMerged(title.merged.At.Name, at.Name) {
+		at.Name = d.applied
+	}
+	if stillMerged(title.merged.At.Popularity, at.Popularity) {
+		at.Popularity = d.applied
 	}
 	return nil
 }
