@@ -407,3 +407,23 @@ func TestAudit(t *testing.T) {
 	_, err = Audit(t.Context(), cluster.Client(), rec, Options{})
 	assert.ErrorContains(t, err, "only 1 of 3 nodes")
 }
+
+func TestAChangeOfATitleThatNoViewerAskedForProvesNothing(t *testing.T) {
+	rec := flawless()
+	rec.Faults = []record.Fault{{Kind: record.NotFound, Title: "gone"}}
+	validate := func(kind record.StatedKind, subject string) error {
+		opts := stating(kind, subject, 40, 50)
+		return opts.Validate(rec)
+	}
+	for _, kind := range []record.StatedKind{record.Withdrawn, record.TakenDown, record.Replaced} {
+		for _, subject := range []string{"t", "t~1", "t~2", "gone"} {
+			require.NoError(t, validate(kind, subject), "--%s %s", kind, subject)
+		}
+		for _, subject := range []string{"", "T", "tt~2"} {
+			require.ErrorContains(t, validate(kind, subject), "no viewer asked for", "--%s %s", kind, subject)
+		}
+		for _, subject := range []string{"t~", "t~0", "t~02", "t~two"} {
+			require.ErrorContains(t, validate(kind, subject), "is no revision", "--%s %s", kind, subject)
+		}
+	}
+}

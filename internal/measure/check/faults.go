@@ -7,20 +7,43 @@ import (
 	"slices"
 
 	"github.com/wick-cluster/wick/internal/measure/record"
+	"github.com/wick-cluster/wick/internal/media"
 )
 
-// Validate refuses a record that can prove nothing, and stated faults that name a node that the run did not have.
+// Validate refuses a record that can prove nothing, and whatever is stated of a node or a title that the run did not have.
 func (o *Options) Validate(rec *record.Record) error {
 	if len(rec.Starts)+len(rec.Segments)+len(rec.Faults) == 0 {
 		return errors.New(`the record has no request: give "wick bench" more viewers or more time`)
 	}
+	asked := titlesOf(rec)
 	for _, s := range o.Stated {
 		ofNode := s.Kind == record.Down || s.Kind == record.CutOff
-		if ofNode && !slices.ContainsFunc(rec.Run.Nodes, func(n record.Node) bool { return n.ID == s.Subject }) {
+		id := media.TitleID(s.Subject)
+		switch {
+		case ofNode && !slices.ContainsFunc(rec.Run.Nodes, func(n record.Node) bool { return n.ID == s.Subject }):
 			return fmt.Errorf("the run had no node %q", s.Subject)
+		case isOfCatalogue(s) && id.Revision() == 0:
+			return fmt.Errorf("--%s: %q is no revision, such as film~2", s.Kind, id)
+		case isOfCatalogue(s) && !asked[id.Base()]:
+			return fmt.Errorf("--%s: no viewer asked for the title %q, so nothing can be checked of it: correct the id, or leave it out", s.Kind, id.Base())
 		}
 	}
 	return nil
+}
+
+// titlesOf gives the titles that viewers asked for, in any revision, whether or not they played.
+func titlesOf(rec *record.Record) map[media.TitleID]bool {
+	titles := map[media.TitleID]bool{}
+	for _, s := range rec.Starts {
+		titles[s.Key.Title.Base()] = true
+	}
+	for _, f := range rec.Faults {
+		titles[f.Title.Base()] = true
+	}
+	for _, d := range rec.Documents {
+		titles[d.Title.Base()] = true
+	}
+	return titles
 }
 
 // stated lists the times of some kinds of stated fault, for a node, a title or, with no subject, the cluster.
