@@ -270,6 +270,12 @@ func TestATitleWhoseEncoderNoNodeHasIsRefusedWithARetryHint(t *testing.T) {
 	require.True(t, r.answers[0].Message.Retry)
 }
 
+func TestTheOverviewListsTheEncodersOfLiveNodes(t *testing.T) {
+	r := newRig(t, 3, 8)
+	require.ElementsMatch(t, []string{media.StandInBuild, filmBuild}, r.Overview(r.now).Builds)
+	require.Empty(t, r.Overview(r.now.Add(time.Minute)).Builds, "every node has fallen silent")
+}
+
 func TestJobThatNoWorkerCanTakeIsRefusedAnewUntilOneCan(t *testing.T) {
 	r, k := newRig(t, 3, 8), key("t", 0)
 	r.fault = "the disk is stalled"

@@ -46,8 +46,21 @@ func (q *Queue) Overview(now time.Time) wire.Overview {
 	for priority, count := range q.queued {
 		o.Queued[wire.ClassOf(media.Priority(priority))] += count
 	}
-	o.Failures = q.failures(now)
+	o.Failures, o.Builds = q.failures(now), q.liveBuilds(now)
 	return o
+}
+
+// liveBuilds lists the encoders that some node that is up has.
+func (q *Queue) liveBuilds(now time.Time) []string {
+	var builds, previous []string
+	for _, w := range q.workers {
+		if w.up(now) && !slices.Equal(w.report.Builds, previous) { // thousands of workers may be alike
+			previous = w.report.Builds
+			builds = append(builds, previous...)
+		}
+	}
+	slices.Sort(builds)
+	return slices.Compact(builds)
 }
 
 func (w *worker) state(now time.Time) wire.NodeState {

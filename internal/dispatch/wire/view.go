@@ -63,6 +63,9 @@ type Overview struct {
 	Given [media.Tiers + 1]float64
 	// Carries is nil until the coordinator has read a sample of the catalogue.
 	Carries *Audience `cbor:",omitempty"`
+	// Builds lists the encoders that live members and workers have. An empty list proves nothing: the nodes may
+	// still be testing theirs, and an older coordinator sends none.
+	Builds []string `cbor:",omitempty"`
 }
 
 // Audience is how many viewers the slots could carry at once, with what is saved now.

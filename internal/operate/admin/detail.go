@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
+	"github.com/wick-cluster/wick/internal/dispatch/wire"
 	"github.com/wick-cluster/wick/internal/encode/cenc"
 	"github.com/wick-cluster/wick/internal/encode/recipe"
 	"github.com/wick-cluster/wick/internal/encode/source"
@@ -107,7 +108,7 @@ func (h *titleHandler) detail(ctx context.Context, id string, stale bool, down m
 		}
 	}
 	if !stale {
-		reply.Health = h.health(ctx, title, short)
+		reply.Health = h.health(ctx, title, reply.Saved, short)
 	}
 	return reply, err
 }
@@ -145,14 +146,15 @@ func (h *titleHandler) eachRecord(title *media.Title, visit func(media.Key, ledg
 	return nil
 }
 
-func (h *titleHandler) health(ctx context.Context, title *media.Title, short int) *api.Health {
+func (h *titleHandler) health(ctx context.Context, title *media.Title, saved map[string]string, short int) *api.Health {
 	if _, err := h.vault.Unwrap(title.Protection); title.Protection != "" && err != nil {
 		return &api.Health{State: api.Broken, Reason: err.Error()}
 	}
-	troubles, err := h.troubles(ctx)
+	overview, err := h.overview(ctx)
 	if err != nil {
 		return &api.Health{State: api.HealthUnknown, Reason: err.Error()}
 	}
+	troubles := h.troubles(overview)
 	var flaws []string
 	var passing *api.Health
 	for _, name := range title.Names() {
@@ -166,6 +168,9 @@ func (h *titleHandler) health(ctx context.Context, title *media.Title, short int
 			flaws = append(flaws, flaw)
 		}
 	}
+	if build := missingBuild(&title.Plan, saved, overview.Builds); build != "" {
+		return &api.Health{State: api.Broken, Reason: fmt.Sprintf("no node that is up has the encoder %q", build)}
+	}
 	if passing != nil {
 		return passing
 	}
@@ -175,15 +180,34 @@ func (h *titleHandler) health(ctx context.Context, title *media.Title, short int
 	return &api.Health{State: api.Healthy, Reason: strings.Join(flaws, "; ")}
 }
 
-// troubles says of each track whose segments can't be made why that is, by its name. One whose failure may pass is
-// only degraded.
-func (h *titleHandler) troubles(ctx context.Context) (map[media.TitleID]api.Health, error) {
+// missingBuild names an encoder that a plan's unsaved segments need, if it is known that no live node has it.
+// The saved segments are marked as in api.Title.
+func missingBuild(plan *media.Plan, saved map[string]string, live []string) string {
+	if len(live) == 0 {
+		return ""
+	}
+	for _, track := range plan.Tracks() {
+		isUnfinished := strings.Contains(saved[track.Rendition.String()], "0")
+		if build := plan.BuildOf(&track); isUnfinished && !slices.Contains(live, build) {
+			return build
+		}
+	}
+	return ""
+}
+
+func (h *titleHandler) overview(ctx context.Context) (wire.Overview, error) {
 	ctx, cancel := context.WithTimeout(ctx, overviewTimeout)
 	defer cancel()
 	overview, err := h.Coordinator.Overview(ctx)
 	if err != nil {
-		return nil, refusal(http.StatusServiceUnavailable, "the coordinator does not answer: %v", err)
+		return wire.Overview{}, refusal(http.StatusServiceUnavailable, "the coordinator does not answer: %v", err)
 	}
+	return overview, nil
+}
+
+// troubles says of each track whose segments can't be made why that is, by its name. One whose failure may pass is
+// only degraded.
+func (h *titleHandler) troubles(overview wire.Overview) map[media.TitleID]api.Health {
 	troubles := map[media.TitleID]api.Health{}
 	for _, f := range slices.Backward(overview.Failures) {
 		if !f.MayPass {
@@ -195,13 +219,17 @@ func (h *titleHandler) troubles(ctx context.Context) (map[media.TitleID]api.Heal
 	for _, f := range renew.Broken(h.Ledger) {
 		troubles[f.Title] = api.Health{State: api.Broken, Reason: f.Reason}
 	}
-	return troubles, nil
+	return troubles
 }
 
 // brokenTitles lists every revision whose segments can't be made, even if that may pass.
 func (h *titleHandler) brokenTitles(ctx context.Context) (api.TitlePage, error) {
 	page := api.TitlePage{Titles: []api.Title{}}
-	troubles, err := h.troubles(ctx)
+	overview, err := h.overview(ctx)
+	if err != nil {
+		return page, err
+	}
+	troubles := h.troubles(overview)
 	listed := map[media.TitleID]bool{}
 	for _, name := range slices.Sorted(maps.Keys(troubles)) {
 		title, exists, err := h.Ledger.RevisionWith(name)
@@ -215,7 +243,7 @@ func (h *titleHandler) brokenTitles(ctx context.Context) (api.TitlePage, error) 
 			page.Titles = append(page.Titles, described)
 		}
 	}
-	return page, err
+	return page, nil
 }
 
 // describeKeys gives what is public about a title's keys. It gives nothing if they can't be read.

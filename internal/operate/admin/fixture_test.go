@@ -58,6 +58,7 @@ type follower struct {
 	build           string
 	hasSidecar      bool
 	failures        []wire.FailedSegment // nil if the coordinator does not answer
+	liveBuilds      []string             // as the coordinator lists them
 	probes          int
 	takedowns       atomic.Int64 // how often a request has waited for every node
 	refusedBarriers int
@@ -200,7 +201,7 @@ func (f *follower) Overview(context.Context) (wire.Overview, error) {
 	if f.failures == nil {
 		return wire.Overview{}, errCutOff
 	}
-	return wire.Overview{Failures: f.failures}, nil
+	return wire.Overview{Failures: f.failures, Builds: f.liveBuilds}, nil
 }
 
 func (*follower) Workers(context.Context) ([]wire.NodeState, error) { return nil, nil }

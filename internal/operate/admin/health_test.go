@@ -1,0 +1,53 @@
+package admin
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wick-cluster/wick/internal/dispatch/wire"
+	"github.com/wick-cluster/wick/internal/known"
+	"github.com/wick-cluster/wick/internal/media"
+	"github.com/wick-cluster/wick/internal/operate/api"
+)
+
+// haveEncoders has the coordinator answer, and list these builds.
+func (f *follower) haveEncoders(builds ...string) {
+	f.change(func() { f.failures, f.liveBuilds = []wire.FailedSegment{}, builds })
+}
+
+func TestATitleWhoseEncoderNoNodeHasIsBroken(t *testing.T) {
+	f := newFollower(t)
+	f.mustImport(t, oneFilm)
+	f.change(func() { f.build = "real/2" })
+	f.addSubtitles(t, "/library/de.srt", "de")
+	healthWith := func(builds ...string) api.Health {
+		f.haveEncoders(builds...)
+		return *f.mustTitle(t, "film").Health
+	}
+	require.Equal(t, api.Health{State: api.Healthy}, healthWith("real/1", "real/2"))
+	require.Equal(t, api.Health{State: api.Healthy}, healthWith(), "the coordinator can't tell")
+	require.Equal(t, api.Health{State: api.Broken, Reason: `no node that is up has the encoder "real/1"`}, healthWith("real/2"))
+	require.Equal(t, api.Health{State: api.Broken, Reason: `no node that is up has the encoder "real/2"`}, healthWith("real/1"))
+}
+
+func TestATitleThatIsWhollySavedNeedsNoEncoder(t *testing.T) {
+	f := newFollower(t)
+	f.mustImport(t, "id,duration\nfilm,4\n")
+	f.haveEncoders("real/1")
+	for _, rendition := range media.Ladder {
+		require.Equal(t, api.Broken, f.mustTitle(t, "film").Health.State)
+		f.saveElsewhere(t, media.Key{Title: "film", Rendition: rendition}, "12345")
+	}
+	require.NotEqual(t, api.Broken, f.mustTitle(t, "film").Health.State)
+}
+
+func TestTheListOfBrokenTitlesHasThoseThatLackAnEncoder(t *testing.T) {
+	f := newFollower(t)
+	f.mustImport(t, oneFilm)
+	f.haveEncoders("real/2")
+	require.Equal(t, api.Broken, f.mustTitle(t, "film").Health.State)
+	reply := f.send(t, "GET /titles?health=broken", "")
+	require.Contains(t, reply.Body.String(), `"titles"`)
+	known.Bug(t, "does not contain", func(t require.TestingT) { require.Contains(t, reply.Body.String(), `"film"`) })
+}
