@@ -44,7 +44,7 @@ var (
 	// stateHeading restricts if a cell is a closedState.
 	stateHeading = anyWord(`\w*status|(workflow|publish)?state|visib(le|ility)|privacy|access|avail(able|ability)?|publish(ed|ing)?|public|publication|`+
 		`released|playable|active|enabled|approved|live|online|on ?air|statut|estado|stato`, `статус|^(is )?(licensed|rights cleared)$`, foreignPublic)
-	closedState = regexp.MustCompile(`^(` + no + `)$|\b(not|no longer|archived?|banned|blocked|cancell?ed|closed|coming ?soon|deactivated|deleted|disabled|draft|` +
+	closedState = regexp.MustCompile(`^(` + no + `|0 0|[✗✘❌])$|\b(not|no longer|archived?|banned|blocked|cancell?ed|closed|coming ?soon|deactivated|deleted|disabled|draft|` +
 		`embargo(ed)?|expired|future|held|hidden|(on)?hold|inactive|(in|under|needs) ?review|off ?air|off ?line|paused|pending|private|pulled|rejected|removed|restricted|retired|revoked|` +
 		`scheduled|suspended|taken? ?down|trash(ed)?|un ?(approved|available|licensed|listed|published|released)|upcoming|withdrawn|withheld|` +
 		`delisted|nicht|entwurf|privat|brouillon|borrador|bozza|rascunho)\b|черновик|` + foreignBlocked)

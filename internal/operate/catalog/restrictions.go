@@ -16,9 +16,6 @@ import (
 // for an expiry, so it is taken for one unless the heading is known to mean a start, or mere history.
 
 const (
-	// maxStateLength is that of the longest cell that is a state and not prose, and maxDatedLength of one searched for a date.
-	maxStateLength = 48
-	maxDatedLength = 80
 	// furthestZone is how far ahead of UTC a local time can be, such as that of a row's last edit.
 	furthestZone = 14 * time.Hour
 	// clockSkew is how far ahead the clock of the system that wrote the catalogue may be.
@@ -54,6 +51,8 @@ type ignoredColumn struct {
 	isExpiry, isScope, isOpening bool
 	// saysIfItPlays is true of a state or a start, such as "published", but not of "last published" or "DVD release".
 	saysIfItPlays bool
+	// isOnlyState is true of a heading that ends with a state, such as "rights status", but not of "public description".
+	isOnlyState bool
 }
 
 func (h *header) ignoredColumns() (columns []ignoredColumn) {
@@ -79,6 +78,8 @@ func (c *ignoredColumn) interpret(heading string) {
 	if c.isRestriction { // "DRM enabled" restricts with a yes, but "available on web" with a no
 		c.isState = strings.HasPrefix(strings.TrimPrefix(heading, "is "), "availab")
 	}
+	lastWord := heading[strings.LastIndex(heading, " ")+1:]
+	c.isOnlyState = c.isState && stateHeading.MatchString(lastWord)
 	if !c.isNumber {
 		c.dates = meaningOfDates(heading)
 		c.isTime = c.dates == startDate || c.dates == endDate || timeHeading.MatchString(heading)
@@ -120,6 +121,10 @@ func (c *ignoredColumn) checkCell(row []string, now time.Time) error {
 func (c *ignoredColumn) restricts(cell string, now time.Time) bool {
 	switch {
 	case c.isState && len(cell) <= maxStateLength && closedState.MatchString(spaced(cell)):
+		return true
+	case len(cell) > maxStateLength && c.opensWithClosedState(cell):
+		return true
+	case len(cell) > maxDatedLength && c.hasRestrictingFigures(cell, now):
 		return true
 	case c.dates == startDate && undecidedDate.MatchString(strings.ToLower(cell)):
 		return true
