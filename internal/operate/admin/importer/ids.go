@@ -24,7 +24,7 @@ func (r *Import) KeepIDs(ctx context.Context) error {
 	var inUse map[media.TitleID]bool
 	restricted := map[string]media.TitleID{}
 	r.fresh, r.chosen = map[media.TitleID]bool{}, map[media.TitleID]*catalog.Row{}
-	r.chosenAt, r.listedAs = map[media.FileID][]*catalog.Row{}, map[string][]string{}
+	r.listedAs = map[string][]string{}
 	dropped := map[media.TitleID]bool{}
 	for i := range r.Rows {
 		row := &r.Rows[i]
@@ -36,8 +36,7 @@ func (r *Import) KeepIDs(ctx context.Context) error {
 		located.Source = location
 		namings := located.Namings()
 		if namings == nil {
-			place := media.PlaceID(location)
-			r.chosen[row.ID], r.chosenAt[place] = &located, append(r.chosenAt[place], &located)
+			r.chosen[row.ID] = &located
 			continue
 		}
 		row.Listed = media.IsListable(location)
@@ -86,7 +85,27 @@ func (r *Import) KeepIDs(ctx context.Context) error {
 		}
 		return dropped[row.ID]
 	})
+	r.findSharedPlaces()
 	return r.findForgotten()
+}
+
+// findSharedPlaces fills rowsAt. Listed rows count too, since an operator's own row may look like one.
+func (r *Import) findSharedPlaces() {
+	places, counts := make([]media.FileID, len(r.Rows)), map[media.FileID]int{}
+	for i := range r.Rows {
+		if r.Rows[i].Source != "" {
+			location, _ := r.locate(&r.Rows[i]) // a bad one is named later
+			places[i] = media.PlaceID(location)
+			counts[places[i]]++
+		}
+	}
+	delete(counts, media.FileID{}) // no listing gives such a place
+	r.rowsAt = map[media.FileID][]*catalog.Row{}
+	for i, place := range places {
+		if counts[place] > 1 {
+			r.rowsAt[place] = append(r.rowsAt[place], new(r.Rows[i])) // a copy, since the rows are sorted later
+		}
+	}
 }
 
 func idsOf(rows []catalog.Row) map[media.TitleID]bool {

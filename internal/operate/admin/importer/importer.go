@@ -121,7 +121,7 @@ type Import struct {
 	keys         Keys
 	fresh        map[media.TitleID]bool          // the listed ids that the cluster did not have when the import began
 	chosen       map[media.TitleID]*catalog.Row  // each row whose id no listing made, with its source in full
-	chosenAt     map[media.FileID][]*catalog.Row // those rows, by the place of their file
+	rowsAt       map[media.FileID][]*catalog.Row // the rows that share the place of their file with another
 	listedAs     map[string][]string             // the locations of the listed rows, by the name of their file
 	forgotten    map[media.TitleID]media.TitleID // by a row's id, the deleted title whose file it may have
 	byID         map[media.TitleID]*catalog.Row  // see rowOf

@@ -90,11 +90,11 @@ func (r *Import) passOverLate(f *finding, state *ledger.TitleState) error {
 	return err
 }
 
-// comingClaimant gives a title that an operator's row gives a listed row's file, and that will keep it from viewers
+// comingClaimant gives a title that another row gives a listed row's file, and that will keep it from viewers
 // in some way that the listed row would not. Both titles are meant if the operator has named the listed row too, or if
 // they share a master already. So they are if the other has a name of its own, and merely an end that is yet to come.
 func (r *Import) comingClaimant(f *finding, state *ledger.TitleState) (media.TitleID, error) {
-	others := r.chosenAt[media.PlaceID(f.location)]
+	others := r.rowsAt[media.PlaceID(f.location)]
 	if len(others) == 0 || !f.Listed || !f.HasListedName() || f.same != nil {
 		return "", nil
 	}
@@ -104,7 +104,9 @@ func (r *Import) comingClaimant(f *finding, state *ledger.TitleState) (media.Tit
 		return "", ownError{err}
 	}
 	for _, row := range others {
-		if slices.ContainsFunc(present, func(o owners.Owner) bool { return o.ID == row.ID }) { // claimants judges it
+		hasFile := slices.ContainsFunc(present, func(o owners.Owner) bool { return o.ID == row.ID })
+		isClaimantsToJudge := hasFile && !r.fresh[row.ID] // that takes a fresh title for a copy which came with this one
+		if row.ID == f.ID || isClaimantsToJudge {
 			continue
 		}
 		files, err := r.Ledger.FilesOf(row.ID)

@@ -1,0 +1,82 @@
+package admin
+
+import (
+	"fmt"
+	"maps"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/wick-cluster/wick/internal/known"
+	"github.com/wick-cluster/wick/internal/operate/api"
+)
+
+// An operator's row looks like a listing's if it has a name, and its id is that of its file.
+const (
+	datedHead  = "id,source,name,available_from\n"
+	scannedRow = "films-light,/library/films/light.mp4,light,\n"
+)
+
+func shelfWithLight(t *testing.T) *shelf {
+	return newShelf(t, map[string]string{"/library/old.mp4": "old", "/library/films/light.mp4": "film"})
+}
+
+func TestAListedRowYieldsToARestrictedRowThatLooksListedToo(t *testing.T) {
+	for _, name := range []string{"The Light", "light"} {
+		own := "light,/library/films/light.mp4," + name + ",2999-01-01\n"
+		for _, rows := range []string{scannedRow + own, own + scannedRow} {
+			s := shelfWithLight(t)
+			result := s.must(api.Catalog{}, datedHead+rows)
+			assert.Equal(t, 1, result.Added, rows)
+			assert.Contains(t, fmt.Sprint(result.Notes), "it is a file of title light", rows)
+			assert.Equal(t, api.Embargoed, s.mustTitle(t, "light").State, rows)
+			s.must(api.Catalog{}, datedHead+rows)
+			assert.Empty(t, s.onAir(), rows)
+		}
+	}
+
+	before := maps.Clone(restrictions)
+	delete(before, "deleted")
+	for name, restrict := range before {
+		s := shelfWithLight(t)
+		s.must(api.Catalog{}, sourceRow("light", "/library/old.mp4"))
+		restrict(s, "light", "/library/old.mp4")
+		result := s.must(api.Catalog{Replace: true}, datedHead+scannedRow+"light,/library/films/light.mp4,The Light,\n")
+		assert.Equal(t, 1, result.Replaced, name)
+		assert.Empty(t, s.onAir(), name)
+	}
+}
+
+func TestAListedRowYieldsToARestrictedRowThatHasJustGoneIn(t *testing.T) {
+	s := shelfWithLight(t)
+	const own = "light,/library/films/light.mp4,The Light,2999-01-01\n"
+	s.onProbe.Store(new(func() { // as if its group had been committed first
+		_, err := s.try(api.Catalog{}, datedHead+own)
+		assert.NoError(t, err)
+	}))
+	s.must(api.Catalog{}, datedHead+scannedRow+own)
+	require.Empty(t, s.onAir())
+}
+
+func TestTwoRowsThatLookListedShareAFileThatNeitherRestricts(t *testing.T) {
+	s := shelfWithLight(t)
+	const rows = datedHead + scannedRow + "light,/library/films/light.mp4,The Light,2001-01-01\n"
+	require.Equal(t, 2, s.must(api.Catalog{}, rows).Added)
+	require.Equal(t, 2, s.must(api.Catalog{}, rows).Unchanged)
+}
+
+// To an import, a file behind a link is a second file with the same content. A dry run has one group of rows.
+func TestAListedRowYieldsToARestrictedRowThatGoesThroughALink(t *testing.T) {
+	s := shelfWithLight(t)
+	s.copyAll("/films/", "/current/")
+	result := s.must(api.Catalog{DryRun: true}, datedHead+scannedRow+"cms,/library/current/light.mp4,The Light,2999-01-01\n")
+	known.Bug(t, `actual\s*: 2`, func(t require.TestingT) { require.Equal(t, 1, result.Added) })
+}
+
+func TestAListedRowYieldsToARestrictedRowThatIsSkippedAsBad(t *testing.T) {
+	s := shelfWithLight(t)
+	s.must(api.Catalog{SkipBad: true}, datedHead+scannedRow+"cms,/library/films/light.mp4,The Light,01/03/2999\n")
+	onAir := s.onAir()
+	known.Bug(t, "Should be empty", func(t require.TestingT) { require.Empty(t, onAir) })
+}
