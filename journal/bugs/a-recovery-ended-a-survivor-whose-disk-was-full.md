@@ -10,6 +10,6 @@
 
 Ignoring the error was rejected. The fork is noted at the ledger's last entry, so the disk must hold all that came before, and the amendment needs room too.
 
-**Test.** `TestARecoveryFromAFullDiskIsRefusedUntilThereIsRoom`, `TestANodeWhoseDiskIsFullBeginsNoRecovery`, `TestARecoveryBeginsAtAFullDiskOnlyIfThatHasTheBestLedger`. The restart after a failed close has no test, since the disk would have to fill between the check and the stop.
+**Test.** `TestARecoveryFromAFullDiskIsRefusedUntilThereIsRoom`, `TestANodeWhoseDiskIsFullBeginsNoRecovery`, `TestARecoveryBeginsAtAFullDiskOnlyIfThatHasTheBestLedger`. `TestANodeThatCannotStoreItsLedgerForARecoveryRestartsWithItsLogAsItWas` makes the close fail by hand, since a real disk would have to fill between the check and the stop.
 
 **Cost.** If only full disks have the best ledger, the operator must free room first. A node that started on a full disk then takes up to a minute to return its ledger to the disk.

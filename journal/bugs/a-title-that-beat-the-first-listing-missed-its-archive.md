@@ -10,7 +10,7 @@
 
 Noting the catalogue's version when the node starts was rejected: the keeper may start after the import, or be another node by then.
 
-**Test.** `TestATitleThatIsImportedBeforeTheKeepersFirstListingGetsItsEvictedSegmentsBack`.
+**Test.** `TestATitleThatIsImportedBeforeTheKeepersFirstListingGetsItsEvictedSegmentsBack`, and "a failed first search is repeated" in `TestArchive`.
 
 **Cost.** After its start, a keeper reads each archived track's records up to the first evicted one, and lists the tracks that have none.
 

@@ -158,6 +158,28 @@ func TestTheRepeatOfAPutThatIsUnderWayIgnoresADeletion(t *testing.T) {
 	known.Bug(t, `actual\s*: 404`, func(t require.TestingT) { require.Equal(t, http.StatusCreated, status) })
 }
 
+func TestTheRepeatOfAnImportInSeveralGroupsIgnoresALaterChange(t *testing.T) {
+	t.Parallel()
+	const route, csv = "POST /catalog?base=/library", "id,source,name\nquick,quick.mp4,First\nslow,slow.mp4,First\n"
+	f := newFollower(t)
+	headers := []string{api.IdempotencyHeader, "one", api.PlaceHeader, f.place(t)}
+	var repeat *httptest.ResponseRecorder
+	commits := &lateEdit{lateResult{Committer: f}}
+	afterLastGroup := func() {
+		require.True(t, f.has(t, "slow"))
+		f.mustSend(t, "PATCH /titles/quick", `{"name": "Later"}`)
+		repeat = f.sendWith(t, route, csv, headers...)
+	}
+	commits.meanwhile = func() { // after the first group
+		close(f.reading.gate("slow"))
+		commits.meanwhile = afterLastGroup
+	}
+	f.handler.Commit = commits
+	f.sendWith(t, route, csv, headers...)
+	require.Equal(t, "Later", f.mustTitle(t, "quick").Name)
+	known.Bug(t, `actual\s*: 412`, func(t require.TestingT) { require.Equal(t, http.StatusOK, repeat.Code) })
+}
+
 func TestAKeyedChangeIsNotWorkedOutAgainAfterAHangUp(t *testing.T) {
 	f := newFollower(t)
 	f.mustImport(t, "id,duration\nfilm,10\n")

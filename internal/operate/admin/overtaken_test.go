@@ -149,6 +149,23 @@ func TestTwoBareRotationsOfTheKeysFollowEachOther(t *testing.T) {
 	require.Len(t, ring.Live(time.Now()), 1)
 }
 
+// The node can't tell this from two rotations that were sent at once, which must both act.
+func TestABareRotationOfTheKeysThatIsHeldUpEndsNoLaterGrace(t *testing.T) {
+	f := newFollower(t)
+	var signed string
+	f.onCommit.Store(new(func() {
+		ring, err := f.handler.signer.keyring()
+		require.NoError(t, err)
+		signed = ring.Sign("film", time.Now().Add(time.Hour))
+		f.mustSend(t, "POST /keys/rotate", `{"grace": 3600}`)
+	}))
+	f.send(t, "POST /keys/rotate", `{"grace": 0}`)
+	ring, err := f.handler.signer.keyring()
+	require.NoError(t, err)
+	_, _, err = ring.Check(signed, time.Now())
+	known.Bug(t, "unknown or retired", func(t require.TestingT) { require.NoError(t, err) })
+}
+
 // distant takes a round trip for each barrier.
 type distant struct{ Consensus }
 

@@ -107,3 +107,14 @@ func TestTheLiveRevisionIsWatchedOverUntilThePromotion(t *testing.T) {
 	require.NoError(t, f.client.Promote(t.Context(), theFilm))
 	assert.True(t, isRetired())
 }
+
+// Had the deletion come before the request, the answer would be 404.
+func TestADiscardThatADeletionOvertakesGets412AndBringsNothingBack(t *testing.T) {
+	f := newFollower(t)
+	f.mustImport(t, oneFilm)
+	f.stage(t, "worse")
+	f.onCommit.Store(new(func() { assert.NoError(t, f.client.Delete(t.Context(), theFilm)) }))
+	requireRefusal(t, f.client.Discard(t.Context(), theFilm), http.StatusPreconditionFailed, "later decision")
+	requireRefusal(t, f.client.Discard(t.Context(), theFilm), http.StatusNotFound, "it was deleted")
+	require.Zero(t, f.leader.TitleCount())
+}

@@ -64,6 +64,7 @@ func TestArchive(t *testing.T) {
 		"marks erase no later revision":           marksEraseNoLaterRevision,
 		"deletion finds forgotten tracks":         deletionFindsForgottenTracks,
 		"a listing gives every record":            listingGivesRecords,
+		"a failed first search is repeated":       failedFirstSearchIsRepeated,
 		"status names an earlier location":        earlierLocationFails,
 		"nothing is evicted without the location": nothingWithoutLocation,
 	} {

@@ -1,6 +1,9 @@
 package repair_test
 
 import (
+	"context"
+	"errors"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -10,6 +13,7 @@ import (
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/media"
 	"github.com/wick-cluster/wick/internal/storage/copies/copiestest"
+	"github.com/wick-cluster/wick/internal/storage/repair"
 )
 
 // loseTitle leaves the title's segments to the archive, and to a ledger that has only its folders.
@@ -91,4 +95,28 @@ func TestASaveBeforeTheKeepersFirstListingFindsAnEvictedSegment(t *testing.T) {
 	c.Claim(other, claim.Receipts)
 	record := c.Record(first)
 	known.Bug(t, "Not equal", func(t require.TestingT) { require.Equal(t, first.Digest, record.Digest) })
+}
+
+// losingAnAdoption fails the first command that gives evicted segments their records, as an election would.
+type losingAnAdoption struct {
+	*cluster
+	lost atomic.Bool
+}
+
+func (l *losingAnAdoption) Commit(ctx context.Context, cmd ledger.Command) (*ledger.Result, error) {
+	if len(cmd.Adopt) > 0 && l.lost.CompareAndSwap(false, true) {
+		return nil, errors.New("no leader")
+	}
+	return l.cluster.Commit(ctx, cmd)
+}
+
+func failedFirstSearchIsRepeated(t *testing.T, c archived) {
+	c.stopAndLoseTitle()
+	c.Import(copiestest.Length)
+	log := &losingAnAdoption{cluster: c.cluster}
+	c.tune = func(cfg *repair.Config) { cfg.Commit = log }
+	c.startAll()
+	// The keeper rests for ten times as long as the failed search took.
+	require.Eventually(t, func() bool { return c.Ledger.Records() == uint64(len(c.segments)) }, 10*patience, poll)
+	require.True(t, log.lost.Load())
 }
