@@ -306,3 +306,10 @@ func TestASecondHeaderThatNamesFewOfWicksColumnsIsFound(t *testing.T) {
 	_, err := catalog.Read(strings.NewReader("id,duration,name\na,60,A\n" + "id,length,available_from\nb,60,2999-01-01\n"))
 	known.Bug(t, "An error is expected", func(t require.TestingT) { require.ErrorContains(t, err, "this is another header") })
 }
+
+func TestARefusalIsFoundBesideWordsThatMayExcuseIt(t *testing.T) {
+	for _, column := range []string{"sync_rights_status=denied", "non_theatrical_rights_status=terminated", "last_review_status=denied", "published=No (legal)"} {
+		err := readColumn(column)
+		known.Bug(t, "An error is expected", func(t require.TestingT) { require.Error(t, err) })
+	}
+}
