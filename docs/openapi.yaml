@@ -592,6 +592,16 @@ paths:
       responses:
         "200": {description: OK, content: {application/json: {schema: {allOf: [{type: object}, {$ref: '#/components/schemas/Unconfirmed'}]}}}}
         default: {$ref: '#/components/responses/Refusal'}
+  /api/v1/authorities/loan:
+    post:
+      operationId: lendTrust
+      tags: [Tokens and the secret]
+      summary: Has the node trust further authorities while this request lasts, and answers once its ledger is current
+      description: '`wick secret rotate` sends it to a node that has its new file, and no ledger that knows of the rotation. It is for wick''s own commands, which call the peer port with the operator''s certificate. No token will do.'
+      requestBody: {required: true, content: {application/json: {schema: {$ref: '#/components/schemas/TrustLoan'}}}}
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {type: object}}}}
+        default: {$ref: '#/components/responses/Refusal'}
   /api/v1/status:
     get:
       operationId: getStatus
@@ -1739,6 +1749,12 @@ components:
       properties:
         viewers: {type: array, items: {$ref: '#/components/schemas/TroubledViewer'}}
         gaps: {type: array, items: {type: string}, description: Why some may be missing.}
+    TrustLoan:
+      type: object
+      description: Names the authorities that other members still run under.
+      required: [authorities]
+      properties:
+        authorities: {type: array, items: {type: string}}
     Unconfirmed:
       type: object
       description: Part of the answer to a takedown or a revocation.

@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
+	"github.com/wick-cluster/wick/internal/cluster/peer"
 	"github.com/wick-cluster/wick/internal/operate/api"
 	"github.com/wick-cluster/wick/internal/operate/clusterfile"
 	"github.com/wick-cluster/wick/internal/sleep"
@@ -25,10 +26,11 @@ type rotation struct {
 	grace, timeout time.Duration
 	file           *clusterfile.File
 	client         *api.Client
+	lentTo         map[string]time.Time // by node, the start of the process that letIn has tried
 }
 
 func secretCommand() *cobra.Command {
-	r := &rotation{}
+	r := &rotation{lentTo: map[string]time.Time{}}
 	r.cmd = &cobra.Command{
 		Use:   "rotate",
 		Short: "Give the cluster a new secret and each machine new keys, while viewers keep watching",
@@ -77,6 +79,9 @@ func (r *rotation) check(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
+	if err := r.takeUpUnfinished(ctx); err != nil {
+		return err
+	}
 	ctx, cancel := context.WithTimeout(ctx, r.timeout)
 	defer cancel()
 	process, err := r.client.Process(ctx)
@@ -87,6 +92,27 @@ func (r *rotation) check(ctx context.Context) (err error) {
 		return fmt.Errorf("%s runs an earlier release: finish the upgrade first", process.Node)
 	}
 	return awaitSpare(ctx, r.client)
+}
+
+// takeUpUnfinished lets in the nodes that have started on the files of an interrupted run. That must come before
+// the next secret is drawn, since they would not know of it.
+func (r *rotation) takeUpUnfinished(ctx context.Context) error {
+	if len(r.file.Outgoing) == 0 {
+		return nil
+	}
+	unfinished := *r
+	unfinished.useCertificate()
+	progress, err := unfinished.awaitProgress(ctx)
+	if err == nil {
+		unfinished.letIn(ctx, progress)
+	}
+	return err
+}
+
+// useCertificate sends no token from now on. That is about to change, and a node with no ledger does not know it.
+func (r *rotation) useCertificate() {
+	r.client = r.file.Client(r.client.Server(), "")
+	r.client.Patience = patience
 }
 
 // issue draws the secret. The cluster trusts it before any file has it, so a node may restart at any time.
@@ -115,8 +141,7 @@ func (r *rotation) issue(ctx context.Context) error {
 		return err
 	}
 	r.file = &next
-	r.client = next.Client(r.client.Server(), "") // by the certificate alone, since the token is about to change
-	r.client.Patience = patience
+	r.useCertificate()
 	r.say("Wrote a new secret into %s, and a file for each machine beside it.", r.path)
 	return nil
 }
@@ -126,6 +151,13 @@ type rotationProgress struct {
 	stale   []api.Node // run under an earlier authority, in the order in which to restart them
 	lacking []string   // the hosts on which a node does not have its new file yet
 	down    []string
+	unready []unreadyNode    // run under the new authority, and may have no ledger that knows of the others
+	earlier []peer.Authority // those that stale nodes which are up run under
+}
+
+type unreadyNode struct {
+	api.Node
+	started time.Time
 }
 
 // restartAll has every node that is up run under the new authority.
@@ -136,6 +168,7 @@ func (r *rotation) restartAll(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
+		r.letIn(ctx, progress)
 		for _, host := range progress.lacking {
 			if !asked[host] {
 				asked[host] = true
@@ -156,6 +189,32 @@ func (r *rotation) restartAll(ctx context.Context) error {
 			return nil
 		}
 	}
+}
+
+// letIn has the unready nodes trust the stale ones until they have caught up. It tries each process once,
+// since a node can be unready for other reasons, which need not hold up the rotation.
+func (r *rotation) letIn(ctx context.Context, progress rotationProgress) {
+	if len(progress.earlier) == 0 {
+		return
+	}
+	for _, n := range progress.unready {
+		if r.lentTo[n.ID].Equal(n.started) {
+			continue
+		}
+		r.lentTo[n.ID] = n.started
+		if err := r.catchUp(ctx, r.client.At(n.URL), progress.earlier); err != nil {
+			r.say("%s has its new file, but is not ready: %v", n.ID, err)
+		}
+	}
+}
+
+func (r *rotation) catchUp(ctx context.Context, node *api.Client, trusted []peer.Authority) error {
+	ctx, cancel := context.WithTimeout(ctx, r.timeout)
+	defer cancel()
+	if err := node.LendTrust(ctx, trusted); err != nil {
+		return err
+	}
+	return poll(ctx, func() error { return node.TakesCommands(ctx) })
 }
 
 // awaitProgress asks again for a while, since a node that has only just returned may not trust the new authority yet.
@@ -192,6 +251,15 @@ func (r *rotation) progress(ctx context.Context) (progress rotationProgress, _ e
 		}
 		if process.Authority != authority {
 			progress.stale = append(progress.stale, n)
+		} else if !process.Ready {
+			progress.unready = append(progress.unready, unreadyNode{n, process.Started})
+		}
+		for _, outgoing := range r.file.Outgoing {
+			// Only a member that is up shows that the cluster still trusts its authority.
+			inUse := n.Up && process.Authority == outgoing.String()
+			if inUse && !slices.Contains(progress.earlier, outgoing) {
+				progress.earlier = append(progress.earlier, outgoing)
+			}
 		}
 		if process.AuthorityOnDisk != authority {
 			progress.lacking = append(progress.lacking, n.Host)

@@ -142,6 +142,7 @@ type node struct {
 	peerAPI      *lateHandler // for commands that have the cluster file
 
 	standstill standstill
+	lent       lentTrust
 	builds     atomic.Pointer[buildList]
 
 	noted   atomic.Bool // the ledger names this boot, so the node is current and its receipts count

@@ -48,7 +48,7 @@ func (n *node) routes() http.Handler {
 		Scratch: filepath.Join(n.Dir, scratchDir), DiskStalled: n.diskStalled, DiskHangs: n.diskHangs, DiskFull: n.diskFull, SourcePrefixes: n.SourcePrefixes,
 		EverStored: n.copies.EverStored, ProbeTracks: n.pool.ProbeTracks, Variant: n.encoder.Variant,
 		ArchiveLocation: n.Archive, UnlistedFolder: n.archive.Unlisted, TryArchive: n.archive.Try, FindLost: n.repairer.FindLost,
-		Archive: n.archive, Decisions: n.decisions,
+		Archive: n.archive, Decisions: n.decisions, LendTrust: n.lendTrust,
 		Superseded: n.consensus.Superseded, Remains: n.remains, Process: n.describe, Restart: func() { n.halt(ErrRestart) }, Found: n.found, AcceptLoss: n.acceptLoss,
 	})
 	n.spawn(n.sendWebhooks, operators.Run)

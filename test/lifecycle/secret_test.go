@@ -16,6 +16,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/wick-cluster/wick/internal/cluster/peer"
+	"github.com/wick-cluster/wick/internal/known"
 	"github.com/wick-cluster/wick/internal/operate/api"
 	"github.com/wick-cluster/wick/internal/operate/clusterfile"
 	"github.com/wick-cluster/wick/internal/sleep"
@@ -161,4 +163,61 @@ func TestAnInterruptedRotationGoesOnAndLosesNothing(t *testing.T) {
 	rig.Await(t, "status calls the rotation finished", func() bool { return !strings.Contains(c.Wick("status"), "rotation") })
 	saved.ServedBy(c.Nodes...)
 	c.Wick("ledger", "restore", backup)
+}
+
+// startEmptyInMidRotation interrupts a rotation before any restart, and starts n3 on an empty folder and the new file.
+// It gives the path of the old file.
+func startEmptyInMidRotation(t *testing.T, c *rig.Cluster) (old string) {
+	old = copyOfClusterFile(t, c, "old.cluster")
+	file, err := clusterfile.Load(clusterFile(c))
+	require.NoError(t, err)
+	next := *file
+	next.Secrets = file.Rotated()
+	client := file.Client(c.Nodes[0].URL, "")
+	client.Patience = rig.Patience
+	require.NoError(t, client.TrustAuthority(t.Context(), next.Secret.Authority(), nil))
+	require.NoError(t, next.Save(clusterFile(c)))
+	wipe(t, c.Nodes[2:], "")
+	rig.Await(t, "n3 is seen to be down", func() bool {
+		seen := c.Nodes[0].Sees(c.Nodes[2])
+		return seen.ID != "" && !seen.Up
+	})
+	return old
+}
+
+func TestARotationLetsInANodeThatStartsEmptyOnItsNewFile(t *testing.T) {
+	rig.Parallel(t)
+	c := rig.Up(t, rig.Options{})
+	leaked, empty := startEmptyInMidRotation(t, c), c.Nodes[2]
+	retired, err := clusterfile.Load(leaked)
+	require.NoError(t, err)
+	requireShutOut := func(nodes ...*rig.Node) *clusterfile.File {
+		current, err := clusterfile.Load(clusterFile(c))
+		require.NoError(t, err)
+		retired.Outgoing = []peer.Authority{current.Secret.Authority()} // so that only the nodes can refuse
+		for _, n := range nodes {
+			_, err := retired.Client(n.URL, "").Remains(t.Context())
+			require.Error(t, err, n.ID)
+			_, err = current.Client(n.URL, "").Remains(t.Context())
+			require.NoError(t, err, n.ID)
+		}
+		return current
+	}
+	requireShutOut(empty)
+
+	require.Contains(t, wick(t, "secret", "rotate", "--grace", "0", "--cluster", clusterFile(c)), "n3 is back")
+	current := requireShutOut(c.Nodes...)
+
+	// Trust that was lent has ended when its request returns.
+	require.NoError(t, current.Client(empty.URL, "").LendTrust(t.Context(), []peer.Authority{retired.Secret.Authority()}))
+	requireShutOut(empty)
+}
+
+func TestANodeThatStartsEmptyInAnInterruptedRotationNeedsNoCommand(t *testing.T) {
+	rig.Parallel(t)
+	c := rig.Up(t, rig.Options{})
+	startEmptyInMidRotation(t, c)
+	known.Bug(t, "never satisfied", func(t require.TestingT) {
+		require.Eventually(t, c.Nodes[2].Ready, 5*time.Second, 100*time.Millisecond)
+	})
 }

@@ -105,6 +105,9 @@ type Config struct {
 	// MayAnswer reports whether the node's ledger has every revocation that has returned, by a time at the latest.
 	MayAnswer func(ctx context.Context, until time.Time) bool
 
+	// LendTrust has the node accept further authorities beside those in its ledger, until end is called.
+	LendTrust func([]peer.Authority) (end func())
+
 	Process    func() api.Process
 	Restart    func() // has the node stop once its replies are done, and start again
 	Remains    func() api.Remains

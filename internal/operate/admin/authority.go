@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"net/http"
 	"slices"
+	"time"
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/cluster/peer"
@@ -22,6 +23,8 @@ import (
 //     holder of the old secret could read until then.
 //
 // Without the setting, a node trusts only the authority of its own file. So no file ever leads back to an old secret.
+// A node that starts on an empty folder with its new file therefore refuses those that have not restarted yet, and
+// can't get the setting from them. It can't tell them from holders of a retired secret, so the operator must: lendTrust.
 
 // AuthoritiesSetting lists the authorities that are trusted during a rotation.
 const AuthoritiesSetting = "authorities/v1"
@@ -121,6 +124,20 @@ func (h *secretHandler) keepAuthority(r *http.Request, req api.AuthorityRequest)
 		return cmp.Or(err, h.signer.addKeyRotation(cmd, grace))
 	})
 	return api.None{}, err
+}
+
+// loanLimit ends the trust that a node was lent, if it does not notice that its caller has gone.
+const loanLimit = 5 * time.Minute
+
+func (h *secretHandler) lendTrust(r *http.Request, req api.TrustLoan) (api.None, error) {
+	ctx, cancel := context.WithTimeout(r.Context(), loanLimit)
+	defer cancel()
+	end := h.LendTrust(req.Authorities)
+	defer end()
+	if err := h.Consensus.Barrier(ctx); err != nil {
+		return api.None{}, refusal(http.StatusServiceUnavailable, "%s has not caught up: %v", h.Self, err)
+	}
+	return api.None{}, nil
 }
 
 // secretsPrefix starts the settings by which nodes say whether their cluster file has the secret.

@@ -2,6 +2,7 @@ package admin
 
 import (
 	"context"
+	"net/http"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -115,4 +116,27 @@ func TestADiskEndsARotationThatARecoveryBroughtBack(t *testing.T) {
 	known.Bug(t, "should not contain", func(t require.TestingT) {
 		require.NotContains(t, Authorities(recovered.leader), old.Authority())
 	})
+}
+
+func TestOnlyTheOperatorLendsTrustAndOnlyForItsRequest(t *testing.T) {
+	f, loan := newFollower(t), api.TrustLoan{Authorities: []peer.Authority{peer.NewSecret().Authority()}}
+	var lent []peer.Authority
+	ended := 0
+	f.handler.LendTrust = func(authorities []peer.Authority) func() {
+		lent = authorities
+		return func() { ended++ }
+	}
+	require.True(t, api.HasStatus(f.client.LendTrust(t.Context(), loan.Authorities), http.StatusForbidden), "the admin token")
+	require.Empty(t, lent)
+
+	r := f.request(t.Context(), "POST /authorities/loan", nil)
+	_, err := f.handler.secrets.lendTrust(r, loan)
+	require.NoError(t, err)
+	require.Equal(t, loan.Authorities, lent)
+	require.Equal(t, 1, ended)
+
+	f.change(func() { f.cutOff = true })
+	_, err = f.handler.secrets.lendTrust(r, loan)
+	require.True(t, api.HasStatus(err, http.StatusServiceUnavailable))
+	require.Equal(t, 2, ended)
 }

@@ -117,6 +117,7 @@ func (h *Handler) routeCredentials() {
 	serveBody(h, api.RotateToken, h.tokens.rotateToken)
 	serveBody(h, api.TrustAuthority, h.secrets.trustAuthority)
 	serveBody(h, api.KeepAuthority, h.secrets.keepAuthority)
+	serveBody(h, api.LendTrust, h.secrets.lendTrust)
 }
 
 func (h *Handler) routeCluster() {

@@ -152,6 +152,9 @@ var (
 	// KeepAuthority ends all other authorities, and rotates the admin token and the signing keys. It is the last
 	// step of `wick secret rotate`, and needs the operator's cluster file too.
 	KeepAuthority = route[AuthorityRequest, None]("keepAuthority", "PUT /authorities", Options{Decides: true, TakesDown: true})
+	// LendTrust has the node trust further authorities while this request lasts, and answers once its ledger is current.
+	// `wick secret rotate` sends it to a node that has its new file, and no ledger that knows of the rotation.
+	LendTrust = route[TrustLoan, None]("lendTrust", "POST /authorities/loan", Options{ByClusterFile: true, WhileUpgrading: true})
 )
 
 // Monitoring

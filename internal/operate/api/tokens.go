@@ -86,3 +86,13 @@ func (c *Client) TrustAuthority(ctx context.Context, next peer.Authority, endors
 func (c *Client) KeepAuthority(ctx context.Context, only peer.Authority, grace time.Duration) error {
 	return KeepAuthority.do(ctx, c, AuthorityRequest{Authority: only, Grace: grace.Seconds()})
 }
+
+// TrustLoan names the authorities that other members still run under.
+type TrustLoan struct {
+	Authorities []peer.Authority `json:"authorities"`
+}
+
+// LendTrust has a node trust further authorities until its ledger is current. It needs the operator's cluster file.
+func (c *Client) LendTrust(ctx context.Context, trusted []peer.Authority) error {
+	return LendTrust.do(ctx, c, TrustLoan{trusted})
+}
