@@ -114,6 +114,23 @@ func TestALeaderThatHalfWorksGivesWay(t *testing.T) {
 	}
 }
 
+// Of three nodes both monitors must complain, and one whose lost packets are never pings waits only briefly.
+func TestALeaderThatLosesPacketsGivesWayThoughOneMonitorIsLucky(t *testing.T) {
+	simulateRunning(t, 1, 3, func(s *sim) {
+		leader := s.commit(1)
+		time.Sleep(2 * memory)
+		followers := without(s.all(), leader)
+		waits := map[member.ID]time.Duration{followers[0]: late / 2, followers[1]: 3 * late}
+		s.net.change(func() {
+			s.net.holdUp = func(from, to member.ID) time.Duration {
+				return map[bool]time.Duration{true: waits[from]}[to == leader]
+			}
+		})
+		time.Sleep(4 * time.Second)
+		known.Bug(t, "Should not be zero", func(t require.TestingT) { require.NotZero(t, s.oustings()) })
+	})
+}
+
 // The first ping that gets no answer leaves within a heartbeat.
 func TestALeaderIsOustedOnceAPingHasWaitedAsLongAsASilence(t *testing.T) {
 	underLoad(t, []int{3, 5}, func(t *testing.T, s *sim, leader member.ID) {
