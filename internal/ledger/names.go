@@ -22,30 +22,10 @@ func (l *Ledger) readNamed(name media.TitleID) (*media.Title, bool, error) {
 	if err != nil {
 		return nil, false, err
 	}
-	track := trackNamed(revision, name)
-	if track == nil {
-		return revision, true, nil
+	if track := trackNamed(revision, name); track != nil {
+		return revision.OfTrack(track.Rendition), true, nil
 	}
-	title := revision.OfTrack(track.Rendition)
-	if revision.IsRetired() {
-		err = l.takeStagedFile(title, track.Rendition)
-	}
-	return title, err == nil, err
-}
-
-// takeStagedFile has a retired revision's track made from the file of a staged one that lists it too. Operators erase
-// the files of what they have replaced, and a preview must not depend on those. The retired revision keeps its rungs.
-func (l *Ledger) takeStagedFile(retired *media.Title, r media.Rendition) error {
-	staged, found, err := l.RevisionWith(retired.ID)
-	if !found || staged.IsRetired() {
-		return err
-	}
-	plan := staged.OfTrack(trackNamed(staged, retired.ID).Rendition).Plan
-	if r.Kind() != media.Subtitles { // which may lie beside another master
-		plan = retired.Plan.Relocated(plan.Source)
-	}
-	retired.Plan = plan
-	return nil
+	return revision, true, nil
 }
 
 // RevisionWith finds the revision under which an operator hears of a track. That is a retired one only if no other

@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"time"
 
+	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/ledger/readlease"
 	"github.com/wick-cluster/wick/internal/operate/api"
@@ -70,11 +71,17 @@ func (h *leaseHandler) finishReduction(ctx context.Context, begun readlease.Leng
 // finishReductions has the coordinator take the second steps too, until ctx ends, since a request may end between the two.
 func (h *leaseHandler) finishReductions(ctx context.Context) {
 	for sleep.UntilTick(ctx, reductionPoll) {
-		if leader, _ := h.Consensus.Leader(); leader != h.Self {
-			continue
-		}
-		if length := readlease.LengthIn(h.Ledger); length.Outstanding > 0 {
-			_ = h.finishReduction(ctx, length) // tried again at the next tick
+		if leader, _ := h.Consensus.Leader(); leader == h.Self {
+			_ = h.finishAnyReduction(ctx) // tried again at the next tick
 		}
 	}
+}
+
+func (h *leaseHandler) finishAnyReduction(ctx context.Context) error {
+	length := readlease.LengthIn(h.Ledger)
+	mayRecur := length.Reduction == "" && !h.Ledger.Has(member.Version9) // older nodes give their first steps no name
+	if length.Outstanding == 0 || mayRecur {
+		return nil
+	}
+	return h.finishReduction(ctx, length)
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
+	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/ledger/readlease"
 )
 
@@ -67,4 +68,23 @@ func TestTheCoordinatorFinishesAReductionOfTheLeaseThatWasAbandoned(t *testing.T
 	}()
 	require.Eventually(t, func() bool { return readlease.LengthIn(w.leader).Longest() == 5*time.Second }, 20*time.Second, 10*time.Millisecond)
 	require.Positive(t, w.takedowns.Load(), "it waits for the longer leases first")
+}
+
+func TestTheCoordinatorTakesNoReductionOfAnOlderNodeForAnEarlierOne(t *testing.T) {
+	first := ledger.Command{}.Encode()
+	first[2] = byte(member.Version8)
+	w := &eventfulWait{follower: newFollowerFrom(t, first)}
+	w.handler.ReadLease = w
+	nameless := readlease.Length{Current: 5 * time.Second, Outstanding: readlease.DefaultLength}
+	setByOlderNode := func(length readlease.Length) { w.sets(t, ledger.ReadLease, string(length.Setting().Value)) }
+	setByOlderNode(nameless)
+	require.NoError(t, w.Barrier(t.Context()))
+	w.next = func() error {
+		setByOlderNode(readlease.Length{Current: readlease.DefaultLength})
+		setByOlderNode(nameless)
+		return nil
+	}
+	require.NoError(t, w.handler.leases.finishAnyReduction(t.Context()))
+	require.Equal(t, member.Version8, w.leader.Version())
+	require.Equal(t, nameless, readlease.LengthIn(w.leader))
 }
