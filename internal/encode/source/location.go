@@ -43,20 +43,30 @@ func Redact(location string) string {
 // signature matches the names under which the usual stores and CDNs put a signature in a URL's query.
 var signature = regexp.MustCompile(`(?i)^(x-amz-.*|x-goog-.*|awsaccesskeyid|googleaccessid|key-pair-id|policy|expires|signature|sig|s[etpvr]|spr|sk[etvs]|sk[ot]id)$`)
 
-// SamePlace reports whether two locations differ only in what is known to grant access.
-func SamePlace(a, b string) bool { return unsigned(a) == unsigned(b) }
+// Renews reports whether a location may be an old one with a fresh signature or password. A query may also choose the
+// file, and not every signature has a known name. So it is none if it has a part of a rival's query that the old one lacks.
+func Renews(location, old, rival string) bool {
+	isRivals := func(part string) bool {
+		return slices.Contains(choices(rival), part) && !slices.Contains(choices(old), part)
+	}
+	return Redact(location) == Redact(old) && !slices.ContainsFunc(choices(location), isRivals)
+}
 
-// unsigned is location without what only grants access to it. Any other part of a query may choose the file.
+// unsigned is location without what only grants access to it.
 func unsigned(location string) string {
-	place := Redact(location)
-	if _, query, ok := strings.Cut(location, "?"); ok && place != location {
+	return strings.Join(append([]string{Redact(location)}, choices(location)...), "&")
+}
+
+// choices lists the parts of a URL's query that may choose the file, which are all but those of a signature.
+func choices(location string) (parts []string) {
+	if _, query, ok := strings.Cut(location, "?"); ok && Redact(location) != location {
 		for part := range strings.SplitSeq(query, "&") {
 			if name, _, _ := strings.Cut(part, "="); !signature.MatchString(name) {
-				place += "&" + part
+				parts = append(parts, part)
 			}
 		}
 	}
-	return place
+	return parts
 }
 
 // storeAt gives the store that a location names. With prefixes, it follows no link or redirect out of them.

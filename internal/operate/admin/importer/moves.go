@@ -259,8 +259,8 @@ func (r *Import) follow(ctx context.Context, f *finding, base *media.Title, file
 }
 
 // chooseMoves keeps what has aired away from the files of a staged delivery, which may yet be taken back and erased.
-// An aired file follows such a row only if it is gone, or if an ordinary import renews its URL or finds that it moved
-// with the staged master.
+// An aired file follows such a row only if it is gone, if an import that does not stage renews its URL, or if an
+// ordinary import finds that it moved with the staged master.
 func (r *Import) chooseMoves(ctx context.Context, f *finding, base *media.Title, files ledger.TitleFiles) {
 	f.movesIfRevised, f.movesIfSame = f.moves, f.moves
 	isStaged := r.Stage || base.Held != ""
@@ -272,26 +272,19 @@ func (r *Import) chooseMoves(ctx context.Context, f *finding, base *media.Title,
 	f.movesIfRevised, f.movesIfSame = nil, nil
 	for _, move := range f.moves {
 		hasAired := slices.ContainsFunc(aired, func(file knownFile) bool { return file.SameRecord(move.From) })
-		stays := hasAired && move.To.Location != move.From.Location && !r.isGone(ctx, move.From)
+		master := base.Plan.Source
+		isRenewed := !r.Stage && source.Renews(move.To.Location, move.From.Location, master.Location)
+		stays := hasAired && move.To.Location != move.From.Location && !isRenewed && !r.isGone(ctx, move.From)
 		if !stays {
 			f.movesIfRevised = append(f.movesIfRevised, move)
 		}
-		master := base.Plan.Source
 		withMaster := move.From.SameRecord(master) || slices.Contains(source.MovedWith(move.From.Location, master.Location, f.location), move.To.Location)
-		isMeant := withMaster || !isUnaired(base) || renews(move, master)
+		isMeant := withMaster || !isUnaired(base)
 		follows := isMeant && !r.Stage
 		if !stays || follows {
 			f.movesIfSame = append(f.movesIfSame, move)
 		}
 	}
-}
-
-// renews reports whether a move changes only a URL's query or password. A query may also choose the file, so it does
-// not count if it leads to a staged master that lies elsewhere.
-func renews(move ledger.Relocation, staged *media.Source) bool {
-	from, to := move.From.Location, move.To.Location
-	leadsToStaged := source.SamePlace(to, staged.Location) && !source.SamePlace(to, from)
-	return source.Redact(from) == source.Redact(to) && !leadsToStaged
 }
 
 // leavesMasterBehind reports whether a row has a copy of a revision's master, to which that revision may not move.
