@@ -9,6 +9,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
+
+	"github.com/wick-cluster/wick/internal/known"
 )
 
 // fillable is a disk that takes no byte while it is full.
@@ -61,4 +63,15 @@ func TestALedgerOpensAndWorksOnAFullDisk(t *testing.T) {
 	f = onDisk(t, disk, "ledger")
 	require.False(t, f.InMemory())
 	require.Equal(t, before, f.content())
+}
+
+// The disk reports room, as it does when only its user's quota of inodes is used up.
+func TestADiskThatRefusesEveryNewFileCountsAsFull(t *testing.T) {
+	disk := &fillable{FS: errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpCreate {
+			return syscall.ENOSPC
+		}
+		return nil
+	}))}
+	known.Bug(t, "Should be false", func(t require.TestingT) { require.False(t, hasRoom(disk, "", roomToOpen)) })
 }
