@@ -5,6 +5,7 @@ package disks_test
 import (
 	"os"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -69,6 +70,29 @@ func TestANodeStartsOnADiskWithNoFreeInode(t *testing.T) {
 	rig.Await(t, "it has started again, with its ledger on the disk", func() bool {
 		process, err := n.API.Process(t.Context())
 		return err == nil && process.Ready && process.Started != first.Started
+	})
+}
+
+func TestCopiesLeaveTheLastInodesToTheLedger(t *testing.T) {
+	rig.Parallel(t)
+	c := rig.Up(t, rig.Options{Nodes: 3})
+	n := c.Nodes[0]
+	disk := c.MountDisksOf("512M")[n]
+	rig.Kill(n)
+	spare := filepath.Join(n.Data, "spare")
+	for i := range 500 {
+		require.NoError(t, os.MkdirAll(filepath.Join(spare, strconv.Itoa(i)), 0o700))
+	}
+	free := disk.UseUpInodes()
+	require.NoError(t, os.RemoveAll(spare))
+	n.Start()
+	rig.Await(t, "it is ready", n.Ready)
+	rig.Await(t, "it takes no copies", func() bool { return n.Sees(n).Fault == "disk full" })
+
+	free()
+	rig.Await(t, "it takes copies again", func() bool {
+		seen := n.Sees(n)
+		return seen.Up && seen.Fault == ""
 	})
 }
 

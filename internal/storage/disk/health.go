@@ -85,10 +85,12 @@ type monitor struct {
 	serial  uint64
 	failure error     // of the last write
 	space   room.Disk // with no fault; its total is zero if unknown
-	probing bool
-	probed  time.Time
-	wrote   time.Time // when a write last ended
-	logged  string
+	// fewInodes says that those which are left are kept for the ledger.
+	fewInodes bool
+	probing   bool
+	probed    time.Time
+	wrote     time.Time // when a write last ended
+	logged    string
 }
 
 func newMonitor(s *Store, prewarmFloor uint64) *monitor {
@@ -146,11 +148,15 @@ func (m *monitor) write(operation func() error) error {
 // measure reads the free space, and reports whether there is room for copies.
 func (m *monitor) measure() bool {
 	usage, _ := m.store.disk.GetDiskUsage(m.store.files.root) // if unknown, writes will tell
+	fewInodes := inodesOf(m.store.disk, m.store.files.root).few()
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.space.Free, m.space.Total = usage.AvailBytes, usage.TotalBytes
-	return !m.space.Full()
+	m.fewInodes = fewInodes
+	return !m.full()
 }
+
+func (m *monitor) full() bool { return m.space.Full() || m.fewInodes }
 
 func (m *monitor) stalled() bool {
 	now := time.Now()
@@ -173,17 +179,18 @@ func (m *monitor) health() room.Disk {
 	switch {
 	case m.stalled():
 		h.Fault, h.Stalled = ErrStalled.Error(), true
-	case m.space.Full():
+	case m.full():
 		h.Fault = ErrFull.Error()
 	case m.failure != nil:
 		h.Fault = m.failure.Error()
 	}
 	changed := (h.Fault == "") != (m.logged == "")
 	m.logged = h.Fault
+	fewInodes := m.fewInodes
 	m.mu.Unlock()
 
 	if changed && h.Fault != "" {
-		m.store.log.Error("the disk takes no more copies", "fault", h.Fault, "free_bytes", h.Free)
+		m.store.log.Error("the disk takes no more copies", "fault", h.Fault, "free_bytes", h.Free, "few_inodes", fewInodes)
 	} else if changed {
 		m.store.log.Info("the disk takes copies again")
 	}
