@@ -223,9 +223,21 @@ func (r *rotation) awaitProgress(ctx context.Context) (progress rotationProgress
 	defer cancel()
 	err = poll(ctx, func() (err error) {
 		progress, err = r.progress(ctx)
+		if err != nil {
+			r.moveToReadyNode(ctx)
+		}
 		return err
 	})
 	return progress, err
+}
+
+// moveToReadyNode leaves a node that may have died, or started empty. An empty one can't say who would let it in.
+func (r *rotation) moveToReadyNode(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout/2)
+	defer cancel()
+	if server, ready := r.file.FindNode(ctx); ready {
+		r.client.MoveTo(server)
+	}
 }
 
 func (r *rotation) progress(ctx context.Context) (progress rotationProgress, _ error) {

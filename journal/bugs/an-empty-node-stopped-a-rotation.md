@@ -16,4 +16,4 @@
 ## What remains
 While no command runs, the node waits, and `wick status` asks for the rotation to be run again. The node can't do without that. All that a member on its old file can show, a thief of that file can show after the rotation too. `TestANodeThatStartsEmptyInAnInterruptedRotationNeedsNoCommand` shows the wait.
 
-`wick recover` lends no trust. In mid-rotation it needs every node to run on its new file, as the manual now says.
+`wick recover` lends no trust. In mid-rotation it needs every node to run on its new file, as the manual now says. `TestARecoveryInMidRotationReachesNodesOnTheirOldFiles` shows the refusal.

@@ -165,9 +165,8 @@ func TestAnInterruptedRotationGoesOnAndLosesNothing(t *testing.T) {
 	c.Wick("ledger", "restore", backup)
 }
 
-// startEmptyInMidRotation interrupts a rotation before any restart, and starts n3 on an empty folder and the new file.
-// It gives the path of the old file.
-func startEmptyInMidRotation(t *testing.T, c *rig.Cluster) (old string) {
+// interruptRotation stops a rotation before any restart. It gives the path of the old file.
+func interruptRotation(t *testing.T, c *rig.Cluster) (old string) {
 	old = copyOfClusterFile(t, c, "old.cluster")
 	file, err := clusterfile.Load(clusterFile(c))
 	require.NoError(t, err)
@@ -177,6 +176,12 @@ func startEmptyInMidRotation(t *testing.T, c *rig.Cluster) (old string) {
 	client.Patience = rig.Patience
 	require.NoError(t, client.TrustAuthority(t.Context(), next.Secret.Authority(), nil))
 	require.NoError(t, next.Save(clusterFile(c)))
+	return old
+}
+
+// startEmptyInMidRotation is interruptRotation, after which n3 starts on an empty folder and the new file.
+func startEmptyInMidRotation(t *testing.T, c *rig.Cluster) (old string) {
+	old = interruptRotation(t, c)
 	wipe(t, c.Nodes[2:], "")
 	rig.Await(t, "n3 is seen to be down", func() bool {
 		seen := c.Nodes[0].Sees(c.Nodes[2])
@@ -220,4 +225,54 @@ func TestANodeThatStartsEmptyInAnInterruptedRotationNeedsNoCommand(t *testing.T)
 	known.Bug(t, "never satisfied", func(t require.TestingT) {
 		require.Eventually(t, c.Nodes[2].Ready, 5*time.Second, 100*time.Millisecond)
 	})
+}
+
+func TestARotationGoesOnWhenTheNodeThatItCallsStartsEmpty(t *testing.T) {
+	rig.Parallel(t)
+	c := rig.Up(t, rig.Options{})
+	own := copyOfClusterFile(t, c, "own.cluster")
+	cmd := rig.Command(rig.Binary(t), "secret", "rotate", "--cluster", own)
+	out, err := cmd.StdoutPipe()
+	require.NoError(t, err)
+	cmd.Stderr = cmd.Stdout
+	require.NoError(t, cmd.Start())
+	defer func() { _ = cmd.Process.Kill() }() // it has ended, unless the test fails
+	handOut := sync.OnceFunc(func() {
+		var called *rig.Node
+		rig.Await(t, "a node logs the command's call", func() bool {
+			for _, n := range c.Nodes {
+				if strings.Contains(n.Log(), "POST /api/v1/authorities") {
+					called = n
+				}
+			}
+			return called != nil
+		})
+		called.Argv = append(called.Argv, "--cluster", own)
+		wipe(t, []*rig.Node{called}, "")
+		rig.Await(t, "the empty node is let in", called.Ready)
+		rotated, err := clusterfile.Load(own)
+		require.NoError(t, err)
+		require.NoError(t, rotated.Save(clusterFile(c)))
+	})
+	for lines := bufio.NewScanner(out); lines.Scan(); {
+		t.Log(lines.Text())
+		if strings.Contains(lines.Text(), "Waiting for that") {
+			handOut()
+		}
+	}
+	require.NoError(t, cmd.Wait())
+}
+
+func TestARecoveryInMidRotationReachesNodesOnTheirOldFiles(t *testing.T) {
+	rig.Parallel(t)
+	c := rig.Up(t, rig.Options{})
+	old := interruptRotation(t, c)
+	lost := c.Nodes[1:]
+	for _, n := range lost {
+		n.Argv = append(n.Argv, "--cluster", old)
+	}
+	wipe(t, lost, "")
+	rig.Await(t, "the survivor notices", func() bool { return !c.Nodes[0].Ready() })
+	out, err := rig.Command(rig.Binary(t), "recover", "--accept-loss", "--no-backup", "--cluster", clusterFile(c)).CombinedOutput()
+	known.Bug(t, "may have the best ledger", func(t require.TestingT) { require.NoError(t, err, "%s", out) })
 }
