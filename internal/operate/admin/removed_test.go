@@ -81,3 +81,15 @@ func TestARemovedFileStaysOutWhenItMovesAndIsCorrectedAtOnce(t *testing.T) {
 		known.Bug(t, "should have 1 item", func(t require.TestingT) { require.Len(t, tracks, 1) })
 	}
 }
+
+func TestTheLiveRevisionMovesWithARowThatOnlyFollowsARemovedFile(t *testing.T) {
+	for stages, want := range map[bool]string{false: "/films/a.mp4", true: "/library/a.mp4"} {
+		s := shelfWithRemoved(t, "/library/a.de.srt")
+		s.files["/library/a.it.srt"] = "words"
+		s.must(api.Catalog{Stage: true}, sourceRow("a", "/library/a.mp4"))
+		s.files["/library/a.de.srt"] = "second"
+		s.copyAll("/library/", "/films/")
+		require.Equal(t, 1, s.must(api.Catalog{Replace: true, Stage: stages}, sourceRow("a", "/films/a.mp4")).Replaced)
+		assert.Equal(t, want, s.filesOf("a").Live.Plan.Source.Location, "with --stage: %v", stages)
+	}
+}

@@ -80,3 +80,17 @@ func TestAListedRowYieldsToARestrictedRowThatIsSkippedAsBad(t *testing.T) {
 	onAir := s.onAir()
 	known.Bug(t, "Should be empty", func(t require.TestingT) { require.Empty(t, onAir) })
 }
+
+func TestAFilmIsFollowedToTheFormerPlaceOfARestrictedOne(t *testing.T) {
+	s := newShelf(t, map[string]string{"/library/a.mp4": "first", "/library/b.mp4": "second"})
+	s.must(api.Catalog{}, s.scan("/library/"))
+	restrictions["embargoed"](s, "a", "/library/a.mp4")
+	s.rename("/a.mp4", "/c.mp4")
+	s.must(api.Catalog{}, s.scan("/library/"))
+	s.rename("/b.mp4", "/a.mp4")
+	s.must(api.Catalog{}, s.scan("/library/"))
+	found := s.mustTitle(t, "b").Source
+	s.must(api.Catalog{}, sourceRow("b", "/library/a.mp4"))
+	require.Equal(t, "/library/a.mp4", s.mustTitle(t, "b").Source, "a row with its id moves it")
+	known.Bug(t, "/library/b.mp4", func(t require.TestingT) { require.Equal(t, "/library/a.mp4", found) })
+}

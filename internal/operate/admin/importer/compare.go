@@ -225,7 +225,11 @@ func (r *Import) decide(c *change, f *finding, titleState *ledger.TitleState) er
 		notes = append(notes, followsRemovedNote)
 	}
 	c.Titles = append(c.Titles, title)
-	c.Relocate = append(c.Relocate, f.movesIfRevised...)
+	if hasSameMedia && f.comparedTo == old.ID { // the row is no new delivery, so the files move as in update
+		c.Relocate = append(c.Relocate, f.movesIfSame...)
+	} else {
+		c.Relocate = append(c.Relocate, f.movesIfRevised...)
+	}
 	edit.Held = r.holdOf(titleState)
 	if edit.Held != nil {
 		notes = append(notes, api.StagedNote)

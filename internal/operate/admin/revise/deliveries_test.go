@@ -203,6 +203,56 @@ func TestARemovedMixStaysOutWhenItsFileIsAddedASecondTime(t *testing.T) {
 	assert.ElementsMatch(t, []string{"es", "fr"}, d.languages())
 }
 
+// addedLessSecond is a title to which a dub was added from a location, and whose second mix was then removed.
+func addedLessSecond(t *testing.T, file, location string, given revise.Labels) *dubbed {
+	d := follow(t, "missing")
+	d.commit(revise.Remove(d.title, d.addFrom(file, location, given)[1]))
+	return d
+}
+
+func (d *dubbed) addFrom(file, location string, given revise.Labels) []media.Rendition {
+	dub := d.dub(file)
+	dub.Source.Location = location
+	plan, added, err := revise.Add(d.title, &dub, given)
+	d.commit(plan, added, err)
+	return added
+}
+
+func TestARemovedMixStaysOutWhenTheOtherWasGivenAnotherLanguage(t *testing.T) {
+	french := revise.Labels{Language: new("fr")}
+	for _, file := range []string{"fr de", "? ?"} {
+		d := addedLessSecond(t, file, "/dubs/x.mka", french)
+		d.commit(revise.Set(d.title, d.title.Plan.Listed[1].Rendition, revise.Labels{Language: new("fr-CA")}))
+		d.addFrom(file+" ", "/dubs/x.mka", french)
+		assert.Equal(t, []string{"fr-CA", "fr"}, d.languages(), file)
+	}
+}
+
+func TestAQueryAndOtherLanguagesTellAnotherDubFromACorrectedOne(t *testing.T) {
+	const url = "https://store/get?"
+	for _, c := range []struct {
+		from, to, file string
+		added          int
+	}{
+		{"asset=1", "asset=2", "es it", 2},
+		{"asset=1", "asset=2", "es it pt", 3},
+		{"token=1", "token=2", "fr  de", 1},
+		{"token=1", "token=2", "? ?", 1},
+		{"asset=1&sig=1", "asset=1&sig=2", "es it", 1},
+	} {
+		d := addedLessSecond(t, "fr de", url+c.from, revise.Labels{})
+		assert.Len(t, d.addFrom(c.file, url+c.to, revise.Labels{}), c.added, c)
+		d.addFrom("fr   de", url+c.from, revise.Labels{})
+		assert.NotContains(t, d.languages(), "de", c)
+	}
+}
+
+func TestAnotherDubThatAQueryChoosesIsAddedWholeThoughItSharesALanguage(t *testing.T) {
+	d := addedLessSecond(t, "fr de", "https://store/get?asset=1", revise.Labels{})
+	added := d.addFrom("fr it", "https://store/get?asset=2", revise.Labels{})
+	known.Bug(t, "should have 2 item", func(t require.TestingT) { require.Len(t, added, 2) })
+}
+
 func TestADubThatWasRemovedWholeIsAddedWhole(t *testing.T) {
 	d := follow(t, "fr de, -1, -0")
 	d.add("fr  de")

@@ -76,17 +76,41 @@ func (l *list) deliveryBefore(imported []entry, probed *media.Plan, given Labels
 	}
 	file := source.FromMaster(l.master(), probed.Source.Location)
 	before, _ := lastLayout(l.base.Unwanted, file)
+	isAnother := false
 	if last, isListed := l.lastDubAt(file); isListed {
 		before = l.layoutOf(last)
+		// The path has no query. One that differs may choose another file or only renew a token, so the languages decide.
+		isAnother = !source.SamePlace(last.file.Source.Location, probed.Source.Location) && before.isUnlike(probed)
 	}
 	binds := false
 	for i, m := range before.Mixes {
 		before.Mixes[i].listed = nil // an added track keeps its labels, and stays until it is removed
-		if !m.isOut() && given.fits(entry{Track: media.Track{Language: m.Shown}}) {
+		if !m.isOut() && given.mayMean(m) {
 			binds = true
 		}
 	}
-	return delivery{before, binds}
+	return delivery{before, binds && !isAnother}
+}
+
+// mayMean reports whether labels may be meant for a mix, whose language an operator may have changed since adding it.
+func (given Labels) mayMean(m mix) bool {
+	switch {
+	case given.Language == nil, m.Shown == "", m.Shown == *given.Language:
+		return true
+	case m.Language == "":
+		return areRelated(m.Shown, *given.Language)
+	}
+	return m.Language == *given.Language
+}
+
+// isUnlike reports whether each of a file's tracks is known to be in another language than each mix of the layout.
+func (d layout) isUnlike(probed *media.Plan) bool {
+	for _, old := range slices.Concat(d.Mixes, d.Gone) {
+		if slices.ContainsFunc(probed.Listed, func(t media.Track) bool { return !contradicts(old, mix{Language: t.Language}) }) {
+			return false
+		}
+	}
+	return true
 }
 
 // correctAdded notes the layout of an added dub, which is given by any of its tracks.
