@@ -109,7 +109,7 @@ func (l *Library) Recognize(ctx context.Context, old *media.Source, location str
 	if err := k.sameSamples(f.fingerprint); err != nil {
 		return Recognition{}, err
 	}
-	samePlace := unsigned(location) == unsigned(old.Location)
+	samePlace := SamePlace(location, old.Location)
 	// Whoever chose the place may still change what is there. So its prefixes stay, unless the admin
 	// replaces a title that they cut off from its files.
 	if samePlace && f.within == nil {

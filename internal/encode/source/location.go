@@ -43,6 +43,9 @@ func Redact(location string) string {
 // signature matches the names under which the usual stores and CDNs put a signature in a URL's query.
 var signature = regexp.MustCompile(`(?i)^(x-amz-.*|x-goog-.*|awsaccesskeyid|googleaccessid|key-pair-id|policy|expires|signature|sig|s[etpvr]|spr|sk[etvs]|sk[ot]id)$`)
 
+// SamePlace reports whether two locations differ only in what is known to grant access.
+func SamePlace(a, b string) bool { return unsigned(a) == unsigned(b) }
+
 // Renews reports whether a location may be an old one with a fresh signature or password. A query may also choose the
 // file, and not every signature has a known name. So it is none if it has a part of a rival's query that the old one lacks.
 func Renews(location, old, rival string) bool {
