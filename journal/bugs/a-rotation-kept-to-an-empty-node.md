@@ -5,3 +5,6 @@
 - **Cause:** Once it had drawn the secret, the command asked only that node for the members. An empty node knows none, so the command never came to let it in.
 - **Fix:** Whenever it can't learn how far the members are, it moves to a node that is ready. The client's own failover would not do, since the empty node answers with 200 and a partial list.
 - **Test:** `TestARotationGoesOnWhenTheNodeThatItCallsStartsEmpty`.
+
+## What remains
+The same test found that an empty node on any file but the newest still stops a rotation of three nodes. It trusts only its own file's authority, so it refuses the operator too, and counts as down. No fix was tried. `TestARotationLetsInANodeThatStartsEmptyOnAnEarlierRunsFile` shows it.

@@ -276,3 +276,21 @@ func TestARecoveryInMidRotationReachesNodesOnTheirOldFiles(t *testing.T) {
 	out, err := rig.Command(rig.Binary(t), "recover", "--accept-loss", "--no-backup", "--cluster", clusterFile(c)).CombinedOutput()
 	known.Bug(t, "may have the best ledger", func(t require.TestingT) { require.NoError(t, err, "%s", out) })
 }
+
+func TestARotationLetsInANodeThatStartsEmptyOnAnEarlierRunsFile(t *testing.T) {
+	rig.Parallel(t)
+	c := rig.Up(t, rig.Options{})
+	interruptRotation(t, c)
+	installed := copyOfClusterFile(t, c, "n3.cluster")
+	interruptRotation(t, c)
+	c.Nodes[2].Argv = append(c.Nodes[2].Argv, "--cluster", installed)
+	wipe(t, c.Nodes[2:], "")
+	for _, n := range c.Nodes[:2] {
+		rig.Await(t, "n3 is seen to be down", func() bool { return n.Status().NodesUp == 2 })
+	}
+	require.NoError(t, os.Remove(installed)) // from now on its machine has the newest file
+	require.NoError(t, os.Symlink(clusterFile(c), installed))
+
+	out, err := rig.Command(rig.Binary(t), "secret", "rotate", "--cluster", clusterFile(c)).CombinedOutput()
+	known.Bug(t, "no majority", func(t require.TestingT) { require.NoError(t, err, "%s", out) })
+}
