@@ -80,10 +80,10 @@ func newArchived(t *testing.T, server *buckettest.Server) archived {
 	c.Connect = c.bucket.Connect
 	c.Apply(ledger.Command{})
 	c.moveTo(t.Name())
-	// SeaweedFS stalls writes for a while after its start.
+	// SeaweedFS stalls writes for about 15 s after its start.
 	require.Eventually(t, func() bool {
 		return c.Node(1).Archive.Writable() && c.Node(2).Archive.Writable() && c.Node(3).Archive.Writable()
-	}, patience, poll)
+	}, 3*patience, poll)
 	return c
 }
 
