@@ -1365,6 +1365,7 @@ components:
         copies: {type: integer, format: int64, description: Saved segments that it holds.}
         reads_version: {type: integer}
         draining: {type: boolean}
+        joining: {type: boolean, description: Has no vote until it has caught up.}
         unrecorded: {type: boolean, description: 'Says that a drain would also move copies of revisions that a recovery lost, which are not counted.'}
         leases: {type: integer}
         cost: {type: number, description: 'Time that its encodes take, over their list price.'}

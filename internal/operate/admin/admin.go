@@ -41,6 +41,7 @@ type Consensus interface {
 	Barrier(ctx context.Context) error
 	Leader() (member.ID, member.Epoch)
 	Members() []member.Member
+	Joining() []member.ID
 	History() member.History
 }
 

@@ -191,6 +191,8 @@ func (f *follower) History() member.History {
 
 func (f *follower) Members() []member.Member { return f.file.Members }
 
+func (*follower) Joining() []member.ID { return nil }
+
 func (*follower) View() wire.View {
 	return wire.View{Coordinator: 1, Epoch: 7, Up: member.Set{0b110}, Leases: 5, UnderReplicated: 4}
 }

@@ -184,7 +184,7 @@ func (h *statusHandler) nodes(overview wire.Overview) []api.Node {
 	for _, state := range overview.Nodes {
 		states[state.ID] = state
 	}
-	nodes := []api.Node{}
+	nodes, joining := []api.Node{}, h.Consensus.Joining()
 	for _, m := range h.Consensus.Members() {
 		state := states[m.ID]
 		_, draining := h.Ledger.Setting(ledger.DrainPrefix + m.ID.String())
@@ -193,6 +193,7 @@ func (h *statusHandler) nodes(overview wire.Overview) []api.Node {
 			Up:     overview.View.Up.Has(m.ID), Slots: state.Slots, Busy: byClass(state.Running), Leases: state.Leases,
 			Cost: state.Cost, Copies: h.Ledger.Held(m.ID), Draining: draining, Reads: int(h.Ledger.Reads(m.ID)),
 			Fault: state.Fault, Notice: state.Notice, DiskTight: state.Tight, Stored: state.Stored, Unrecorded: h.Ledger.Bequeaths(m.ID),
+			Joining: slices.Contains(joining, m.ID),
 		})
 	}
 	return nodes

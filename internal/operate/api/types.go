@@ -158,6 +158,7 @@ type Node struct {
 	Copies   uint64  `json:"copies"` // saved segments that it holds
 	Reads    int     `json:"reads_version"`
 	Draining bool    `json:"draining,omitempty"`
+	Joining  bool    `json:"joining,omitempty"` // has no vote until it has caught up
 	// Unrecorded says that a drain would also move copies of revisions that a recovery lost, which are not counted.
 	Unrecorded bool    `json:"unrecorded,omitempty"`
 	Leases     int     `json:"leases"`

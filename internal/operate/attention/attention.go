@@ -34,7 +34,7 @@ func List(c api.Cluster, all bool) []string {
 	note(c.AwaitsRestore, `The cluster was recovered, and serves no media until "wick ledger restore", or "wick recover --no-backup" if there is no backup.`)
 	note(len(c.Disputed) > 0, "A backup or a disk disagrees with the cluster about %s, and the stricter value acts. Release or withdraw them, set their dates, or import them again.", Names(c.Disputed, all))
 	note(len(c.Doubles) > 0, "These titles play a film that another title restricts: %s. Restrict them too, or delete whichever of the two is not wanted.", Names(doubles(c), all))
-	lost := c.Partial != "" && len(c.Unreached) > 0 && 2*len(c.Unreached) >= len(c.Nodes)
+	lost := c.Partial != "" && len(c.Unreached) > 0 && 2*len(votersAmong(c, c.Unreached)) >= len(voters(c))
 	note(lost, "The majority is lost: %s can't reach %s.", c.Node, Names(c.Unreached, all))
 	note(c.Coordinator == "", "No coordinator: %s.", serviceWithoutCoordinator(c))
 	note(c.Coordinator == "" && !lost && wantOfFolders(c, all) != "", "%s", wantOfFolders(c, all))
@@ -70,7 +70,7 @@ func List(c api.Cluster, all bool) []string {
 	older := ids(c.Nodes, func(n api.Node) bool { return n.Reads < newest })
 	note(len(older) > 0 && c.Coordinator != "" && c.Unready == "", "An upgrade is unfinished. The cluster stays at version %d until these nodes run the new program: %s.", c.Version, Names(older, all))
 	for _, host := range decidingHosts(c) {
-		note(true, "Host %s has %d of the %d votes, so its loss would end the majority. Add nodes on other machines, or remove some of its own.", host[0].Host, len(host), len(c.Nodes))
+		note(true, "Host %s has %d of the %d votes, so its loss would end the majority. Add nodes on other machines, or remove some of its own.", host[0].Host, len(host), len(voters(c)))
 	}
 	note(c.PrewarmPaused, "Prewarm is paused.")
 	for i, t := range c.Broken {
@@ -99,26 +99,41 @@ func serviceWithoutCoordinator(c api.Cluster) string {
 
 // wantOfFolders says how to go on if empty folders keep the nodes that answer from electing a coordinator.
 func wantOfFolders(c api.Cluster, all bool) string {
-	mostHaveFolders := 2*len(c.Empty) < len(c.Nodes)
+	empty, unreached := votersAmong(c, c.Empty), votersAmong(c, c.Unreached)
+	mostHaveFolders := 2*len(empty) < len(voters(c))
 	fewAreEmpty := len(c.Empty) > 0 && mostHaveFolders
 	switch {
 	case c.Blank && !fewAreEmpty:
 		return c.Node + ` has no ledger. A new cluster waits for "wick found", and one that lost a majority of its folders for "wick recover".`
-	case len(c.Empty) == 0:
+	case len(empty) == 0:
 		return ""
 	case !mostHaveFolders:
-		return fmt.Sprintf(`These nodes have empty folders, so the cluster waits for "wick recover": %s.`, Names(c.Empty, all))
-	case len(c.Unreached) > 0:
+		return fmt.Sprintf(`These nodes have empty folders, so the cluster waits for "wick recover": %s.`, Names(empty, all))
+	case len(unreached) > 0:
 		return fmt.Sprintf(`These nodes have empty folders, and no vote until they catch up: %s. Start %s, which may have later changes, or run "wick recover".`,
-			Names(c.Empty, all), Names(c.Unreached, all))
+			Names(empty, all), Names(unreached, all))
 	}
 	return ""
 }
 
-// decidingHosts gives the nodes of each host that has at least half of them. A cluster on one host has none to give.
+// decidingHosts gives the voters of each host that has at least half of them. A cluster on one host has none to give.
 func decidingHosts(c api.Cluster) [][]api.Node {
-	hosts := GroupBy(c.Nodes, func(n api.Node) string { return n.Host })
-	return slices.DeleteFunc(hosts, func(nodes []api.Node) bool { return 2*len(nodes) < len(c.Nodes) || len(nodes) == len(c.Nodes) })
+	hostOf := func(n api.Node) string { return n.Host }
+	if len(GroupBy(c.Nodes, hostOf)) == 1 {
+		return nil
+	}
+	voting := voters(c)
+	return slices.DeleteFunc(GroupBy(voting, hostOf), func(nodes []api.Node) bool { return 2*len(nodes) < len(voting) })
+}
+
+func voters(c api.Cluster) []api.Node {
+	return slices.DeleteFunc(slices.Clone(c.Nodes), func(n api.Node) bool { return n.Joining })
+}
+
+// votersAmong leaves the joining nodes out of a list of names.
+func votersAmong(c api.Cluster, names []string) []string {
+	joining := ids(c.Nodes, func(n api.Node) bool { return n.Joining })
+	return slices.DeleteFunc(slices.Clone(names), func(name string) bool { return slices.Contains(joining, name) })
 }
 
 func ids(nodes []api.Node, wanted func(api.Node) bool) (ids []string) {

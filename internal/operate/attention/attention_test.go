@@ -1,6 +1,7 @@
 package attention
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
@@ -43,4 +44,35 @@ func TestAHostWhoseLossWouldEndTheMajorityIsNamed(t *testing.T) {
 		}
 		require.Equal(t, want, named, hosts)
 	}
+}
+
+// withJoiningNodes has a node on each of hosts. The first three have votes.
+func withJoiningNodes(hosts string) api.Cluster {
+	c := api.Cluster{Node: "n1"}
+	for i, host := range hosts {
+		c.Nodes = append(c.Nodes, api.Node{Member: api.Member{ID: fmt.Sprint("n", i+1), Host: string(host)}, Up: true, Joining: i >= 3})
+	}
+	return c
+}
+
+func TestAJoiningNodeAddsNoVoteToItsHost(t *testing.T) {
+	told := func(hosts string) string { return strings.Join(List(withJoiningNodes(hosts), false), "\n") }
+	require.Contains(t, told("aabcd"), "Host a has 2 of the 3 votes")
+	require.Contains(t, told("aaab"), "Host a has 3 of the 3 votes")
+	require.NotContains(t, told("abccc"), "votes")
+	require.NotContains(t, told("aaaa"), "votes")
+}
+
+func TestOnlyVotersDecideWhetherTheMajorityIsLost(t *testing.T) {
+	c := withJoiningNodes("abcde")
+	c.Partial, c.Unreached = "no answer", []string{"n2", "n3"}
+	require.Contains(t, List(c, false), "The majority is lost: n1 can't reach n2, n3.")
+	c.Unreached = []string{"n3", "n4", "n5"}
+	require.Contains(t, List(c, false), "n1 can't reach n3, n4, n5.")
+}
+
+func TestTheEmptyFoldersOfJoiningNodesCallForNoRecovery(t *testing.T) {
+	c := withJoiningNodes("abcde")
+	c.Partial, c.Empty, c.Unreached = "no answer", []string{"n2", "n4", "n5"}, []string{"n3"}
+	require.Contains(t, List(c, false), `These nodes have empty folders, and no vote until they catch up: n2. Start n3, which may have later changes, or run "wick recover".`)
 }
