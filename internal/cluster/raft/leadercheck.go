@@ -25,6 +25,8 @@ const (
 	maxMonitors = 5
 	// strandedAfter is the wait by which the transport has gone round a link that is merely dead.
 	strandedAfter = silence + heartbeat
+	// lossShowsWithin is ten pings and their answers, which a lossy link hardly ever carries without a lapse.
+	lossShowsWithin = 10 * heartbeat
 	// probation is how long a leader must be on time before earlier oustings are forgotten.
 	probation = 10 * time.Second
 )
@@ -279,12 +281,15 @@ func (r *replica) judge() {
 
 // ownLinksInDoubt reports whether this monitor has had a lapse that the leader's trouble does not explain. TCP doubles
 // its pause each time that a packet is lost again. So a lossy monitor may wait 200 ms for the other monitors, and by
-// chance 1.4 s for a sound leader.
+// chance 1.4 s for a sound leader. But its losses soon show on several links, so a lapse of just one other monitor
+// only delays the verdict.
 func (r *replica) ownLinksInDoubt() bool {
 	j := r.leaderCheck
-	return slices.ContainsFunc(j.monitors, func(p *pinged) bool {
-		return p.lapsed() && !r.behindTheLinkOf(j.leader.id, p.id)
-	})
+	lapsed := slices.DeleteFunc(slices.Clone(j.monitors), func(p *pinged) bool { return !p.lapsed() })
+	if len(lapsed) == 1 && r.now.Sub(j.own.first) >= lossShowsWithin {
+		return false
+	}
+	return slices.ContainsFunc(lapsed, func(p *pinged) bool { return !r.behindTheLinkOf(j.leader.id, p.id) })
 }
 
 // behindTheLinkOf reports whether a node is on a leader's host, while this one is not.

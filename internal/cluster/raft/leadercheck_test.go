@@ -342,6 +342,20 @@ func TestHalfOfTheMonitorsOustALeaderBesideOtherTrouble(t *testing.T) {
 	}
 }
 
+// The links to the remaining monitors stay steady, so the lapses are that one's own.
+func TestHalfOfTheMonitorsOustALeaderThoughAThirdKeepsPausing(t *testing.T) {
+	simulateOf(t, 1, []member.ID{1, 2, 26, 27, 51}, func(s *sim) {
+		s.start(s.all()...)
+		leader := s.converge()
+		require.Equal(s.t, member.ID(1), leader)
+		time.Sleep(2 * memory)
+		s.starve(func(*simNode) time.Duration { return 3 * heartbeat * time.Duration(time.Now().Second()%2) }, 26)
+		time.Sleep(2 * memory)
+		s.cut(func(from, to member.ID) bool { return to == leader && from > 26 })
+		s.eventually(2*time.Second, "an ousting", func() bool { return s.oustings() > 0 })
+	})
+}
+
 func TestTwoJurorsOnOneLossyHostOustNoSoundLeader(t *testing.T) {
 	simulateOf(t, 1, []member.ID{1, 2, 26, 27, 51}, func(s *sim) {
 		s.start(s.all()...)
