@@ -356,6 +356,23 @@ func TestHalfOfTheMonitorsOustALeaderThoughAThirdKeepsPausing(t *testing.T) {
 	})
 }
 
+func TestHalfOfTheMonitorsOustALeaderThoughTheOtherHalfKeepPausing(t *testing.T) {
+	simulateOf(t, 1, []member.ID{1, 2, 26, 27, 51}, func(s *sim) {
+		s.start(s.all()...)
+		leader := s.converge()
+		require.Equal(s.t, member.ID(1), leader)
+		time.Sleep(2 * memory)
+		s.starve(func(n *simNode) time.Duration {
+			isItsTurn := (n.self == 2) == (time.Now().Second()%2 == 0)
+			return map[bool]time.Duration{true: 3 * heartbeat}[isItsTurn]
+		}, 2, 26)
+		time.Sleep(2 * memory)
+		s.cut(func(from, to member.ID) bool { return to == leader && from > 26 })
+		time.Sleep(2 * time.Second)
+		known.Bug(t, "Should not be zero", func(t require.TestingT) { require.NotZero(t, s.oustings()) })
+	})
+}
+
 func TestTwoJurorsOnOneLossyHostOustNoSoundLeader(t *testing.T) {
 	simulateOf(t, 1, []member.ID{1, 2, 26, 27, 51}, func(s *sim) {
 		s.start(s.all()...)
