@@ -47,10 +47,14 @@ var signature = regexp.MustCompile(`(?i)^(x-amz-.*|x-goog-.*|awsaccesskeyid|goog
 func SamePlace(a, b string) bool { return unsigned(a) == unsigned(b) }
 
 // Renews reports whether a location may be an old one with a fresh signature or password. A query may also choose the
-// file, and not every signature has a known name. So it is none if it has a part of a rival's query that the old one lacks.
+// file, and not every signature has a known name. So it is none if it leads to a rival instead, or has a part of a
+// rival's query that the old one lacks.
 func Renews(location, old, rival string) bool {
 	isRivals := func(part string) bool {
 		return slices.Contains(choices(rival), part) && !slices.Contains(choices(old), part)
+	}
+	if SamePlace(location, rival) && !SamePlace(location, old) {
+		return false
 	}
 	return Redact(location) == Redact(old) && !slices.ContainsFunc(choices(location), isRivals)
 }

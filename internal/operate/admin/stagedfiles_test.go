@@ -89,3 +89,17 @@ func TestAStagedTrackIsMadeFromItsOwnFileAndNotFromARetiredOne(t *testing.T) {
 		require.Equal(t, 1, named)
 	}
 }
+
+func TestTheRenewalOfAStagedCopyLeavesTheLiveFileThatOnlyItsQueryPins(t *testing.T) {
+	require.Equal(t, "version=1&sig=a", liveAfterStaging(t, "version=1&sig=a", "sig=b", "sig=c"))
+}
+
+func TestTheRenewalOfAnEarlierStagedCopyLeavesTheLiveFile(t *testing.T) {
+	const live, copied, another = "https://store/get?file=1&sig=a", "https://store/get?file=2&sig=", "https://store/get?file=3"
+	s := newShelf(t, map[string]string{live: "film", copied + "b": "film", copied + "c": "film", another: "another cut"})
+	s.must(api.Catalog{}, sourceRow("a", live))
+	s.must(api.Catalog{Replace: true, Reencode: true, Stage: true}, sourceRow("a", copied+"b"))
+	s.must(api.Catalog{Replace: true, Stage: true}, sourceRow("a", another))
+	s.must(api.Catalog{}, sourceRow("a", copied+"c"))
+	known.Bug(t, `actual\s*: ".*file=2`, func(t require.TestingT) { require.Equal(t, live, s.filesOf("a").Live.Plan.Source.Location) })
+}

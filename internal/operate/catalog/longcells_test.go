@@ -60,3 +60,14 @@ func TestARestrictionInWordsIsFoundInLongProse(t *testing.T) {
 		known.Bug(t, "An error is expected", func(t require.TestingT) { require.Error(t, err) })
 	}
 }
+
+func TestALongCellHidesNothingThatAShortOneShows(t *testing.T) {
+	for _, column := range []string{
+		"status_text=Taken down after a complaint by the rights holder",
+		"availability=" + strings.Repeat("US 2099-03-01/2099-09-01; ", 4),
+		"release_date=" + strings.Repeat("US 2099年3月1日; ", 12),
+	} {
+		err := readColumn(column)
+		known.Bug(t, "An error is expected", func(t require.TestingT) { require.Error(t, err) })
+	}
+}

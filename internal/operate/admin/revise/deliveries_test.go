@@ -228,6 +228,12 @@ func TestARemovedMixStaysOutWhenTheOtherWasGivenAnotherLanguage(t *testing.T) {
 	}
 }
 
+func TestARemovedMixStaysOutWhenItsCorrectionHasAMoreExactLanguage(t *testing.T) {
+	d := addedLessSecond(t, "fr de", "/dubs/x.mka", revise.Labels{Language: new("fr")})
+	added := d.addFrom("fr de ", "/dubs/x.mka", revise.Labels{Language: new("fr-CA")})
+	known.Bug(t, "should have 1 item", func(t require.TestingT) { require.Len(t, added, 1) })
+}
+
 func TestAQueryAndOtherLanguagesTellAnotherDubFromACorrectedOne(t *testing.T) {
 	const url = "https://store/get?"
 	for _, c := range []struct {
