@@ -1,5 +1,5 @@
 # Prometheus alert rules for wick: one group a promise. Scrape each cluster's nodes as one job.
-# docs/monitoring.md says what to do about each.
+# docs/cluster/monitoring.md says what to do about each.
 groups:
   - name: wick-saved-segments-never-change
     rules:
@@ -37,6 +37,12 @@ groups:
         labels: {severity: page, promise: P1}
         annotations:
           summary: "A node can't use the archive, so its disk fills and evicted segments are encoded again."
+      - alert: WickBackupIsOverdue
+        expr: time() - max by (job) (wick_backup_timestamp_seconds) > (max by (job) (wick_backup_interval_seconds) > 0)
+        for: 1h
+        labels: {severity: ticket, promise: P1}
+        annotations:
+          summary: "The scheduled backup is an hour late."
       - alert: WickRoomRunsOut
         expr: min by (job) (wick_cluster_room_seconds) < 3 * 24 * 3600
         for: 15m
@@ -146,3 +152,9 @@ groups:
         labels: {severity: page, promise: P5}
         annotations:
           summary: "Viewers' requests are refused or fail: {{ $labels.reason }}. wick status names the titles and nodes."
+      - alert: WickSegmentsAreServedUnsaved
+        expr: sum by (job) (rate(wick_origin_unsaved_total[2m])) > 0
+        for: 3m
+        labels: {severity: page, promise: P5}
+        annotations:
+          summary: "Viewers keep getting segments that are not saved, which no CDN can cache. The disks are full, or commits are late."

@@ -5,7 +5,9 @@ set -euo pipefail
 cd "$(dirname "$0")/.."
 source deploy/release/packages.sh
 
-install_packages gcc libc6-dev pkg-config libavfilter-dev libavformat-dev libswscale-dev libx264-dev
+install_packages gcc libc6-dev pkg-config libavfilter-dev libavformat-dev libswscale-dev libx264-dev libsvtav1enc-dev
 CGO_ENABLED=1 go install -tags libav ./cmd/wick-encoder
 program=$(go list -tags libav -f '{{.Target}}' ./cmd/wick-encoder)
 echo "$program is ready, as the build $("$program" build)"
+echo "The prepared ladders that it makes:"
+"$program" forms

@@ -5,7 +5,7 @@
 # Run it on Debian 12, whose compiler and C library made the bytes of earlier releases' titles.
 # It installs the tools that are missing. The compiled libraries are kept in ~/.cache/wick-release.
 #
-# Usage: deploy/release.sh VERSION [linux/amd64] [linux/arm64]
+# Usage: deploy/release.sh [--no-image] VERSION [linux/amd64] [linux/arm64]
 set -euo pipefail
 cd "$(dirname "$0")/.."
 source deploy/release/packages.sh
@@ -15,14 +15,22 @@ fail() {
 	exit 1
 }
 
-version=${1:?usage: deploy/release.sh VERSION [linux/amd64] [linux/arm64]}
+with_image=true
+if [[ ${1-} == --no-image ]]; then
+	with_image=false
+	shift
+fi
+version=${1:?usage: deploy/release.sh [--no-image] VERSION [linux/amd64] [linux/arm64]}
 shift
 (($#)) || set -- linux/amd64 linux/arm64
 [[ $version =~ ^v[0-9]+\.[0-9]+\.[0-9]+(-[0-9A-Za-z.]+)?$ ]] || fail "the version must look like v1.2.3"
 grep -qx VERSION_CODENAME=bookworm /etc/os-release || fail "build releases on Debian 12, or in a container of it"
 
 declare -A triplets=([linux/amd64]=x86_64-linux-gnu [linux/arm64]=aarch64-linux-gnu)
-tools=(buildah ca-certificates cmake dpkg-dev g++ make meson nasm pkg-config)
+tools=(ca-certificates cmake dpkg-dev g++ make meson nasm pkg-config)
+if $with_image; then
+	tools+=(buildah)
+fi
 for platform; do
 	[[ -v triplets[$platform] ]] || fail "$platform is neither linux/amd64 nor linux/arm64"
 	if [[ $platform != "linux/$(go env GOHOSTARCH)" ]]; then
@@ -104,19 +112,22 @@ for platform; do
 	mkdir "$folder"
 	build_libraries "${triplets[$platform]}"
 	build_programs "$platform" "$folder"
-	git ls-files -z LICENSE README.md CHANGELOG.md docs deploy ':!deploy/release*' ':!deploy/install-encoder.sh' |
+	git ls-files -z LICENSE README.md CHANGELOG.md docs journal deploy ':!deploy/release*' ':!deploy/install-encoder.sh' |
 		xargs -0 cp --parents -t "$folder"
 	sed -i -E "s/^(version|appVersion): .*/\1: ${version#v}/" "$folder/deploy/chart/Chart.yaml"
 	third_party_licences >"$folder/THIRD-PARTY-LICENSES"
 	pack "$name"
+	$with_image || continue
 
 	# Debian's own roots, without any that this machine has added.
 	cat /usr/share/ca-certificates/mozilla/*.crt >"$folder/ca-certificates.crt"
 	image build --quiet --isolation chroot --platform "$platform" --manifest wick --timestamp "$committed" \
 		--label "org.opencontainers.image.version=${version#v}" --file deploy/release/Containerfile "$folder"
 done
-image manifest push --quiet --all wick "oci-archive:dist/${release}_image.tar:wick:${version#v}"
-echo "dist/${release}_image.tar"
+if $with_image; then
+	image manifest push --quiet --all wick "oci-archive:dist/${release}_image.tar:wick:${version#v}"
+	echo "dist/${release}_image.tar"
+fi
 
 mkdir -p "$stage/${release}_sources"/{wick,libraries}
 git ls-files -z | xargs -0 cp --parents -t "$stage/${release}_sources/wick"

@@ -9,7 +9,7 @@ info:
     Every change is durable once it is answered, and safe to repeat after a 503.
     The answer to every GET under /api/v1 has the header `Wick-Place`. A change that would release a title, lift or widen its dates,
     replace or delete its media, or undelete it must send that back, and then undoes nothing that was decided since.
-    The URLs that viewers use are in http.md.
+    The URLs that viewers use are in viewers/http.md.
 security: [{token: []}]
 paths:
   /readyz:
@@ -19,7 +19,7 @@ paths:
       summary: Says whether the node has caught up and serves
       security: []
       parameters:
-        - {name: for, in: query, description: With commands a node that only waits for a restore is ready too., schema: {type: string, enum: [commands]}}
+        - {name: for, in: query, description: With commands a node that only waits for a restore is ready too. With saved so is one that has no majority but still serves saved segments., schema: {type: string, enum: [commands, saved]}}
       responses:
         "200": {description: It does., content: {text/plain: {}}}
         "503": {description: "It does not, for this reason.", content: {text/plain: {}}}
@@ -42,6 +42,8 @@ paths:
         - {name: limit, in: query, schema: {type: integer}, description: 'From 1 to 50,000. The default is 100.'}
         - {name: state, in: query, schema: {type: string, enum: [available, withdrawn, embargoed, expired]}, description: List only the titles in this state.}
         - {name: health, in: query, schema: {type: string, enum: [broken]}, description: 'List only the revisions whose segments can''t be made, all on one page.'}
+        - {name: sort, in: query, schema: {type: string, enum: [popularity, disk]}, description: 'With `disk`, list the titles that take the most of the disks, on one page. That reads every segment''s record.'}
+        - {name: usage, in: query, schema: {type: integer, enum: [1]}, description: 'Add each title''s source and `usage`, for which every node is asked.'}
         - {name: stale, in: query, schema: {type: integer, enum: [1]}, description: 'Answer from this node''s ledger as it is, with no need of a majority while its read lease lasts.'}
       responses:
         "200": {description: OK, content: {application/json: {schema: {$ref: '#/components/schemas/TitlePage'}}}}
@@ -54,6 +56,7 @@ paths:
       description: It takes the admin token, or one with the role `titles`.
       parameters:
         - {name: q, in: query, schema: {type: string}, description: Up to 400 characters.}
+        - {name: state, in: query, schema: {type: string, enum: [available, withdrawn, embargoed, expired]}, description: Find only the titles in this state.}
         - {name: stale, in: query, schema: {type: integer, enum: [1]}, description: 'Answer from this node''s ledger as it is, with no need of a majority while its read lease lasts.'}
       responses:
         "200": {description: OK, content: {application/json: {schema: {$ref: '#/components/schemas/Found'}}}}
@@ -68,6 +71,7 @@ paths:
         - {name: id, in: path, required: true, schema: {type: string}}
         - {name: stale, in: query, schema: {type: integer, enum: [1]}, description: 'Answer from this node''s ledger as it is, with no need of a majority while its read lease lasts.'}
         - {name: down, in: query, schema: {type: string}, description: 'Nodes such as `n2,n3`, for `out_of_reach`.'}
+        - {name: usage, in: query, schema: {type: integer, enum: [1]}, description: 'Add `usage`, for which every node is asked.'}
       responses:
         "200": {description: OK, content: {application/json: {schema: {$ref: '#/components/schemas/Title'}}}}
         default: {$ref: '#/components/responses/Refusal'}
@@ -245,11 +249,34 @@ paths:
       responses:
         "200": {description: OK, content: {application/json: {schema: {$ref: '#/components/schemas/Deleting'}}}}
         default: {$ref: '#/components/responses/Refusal'}
+  /api/v1/catalog/prune:
+    post:
+      operationId: pruneTitles
+      tags: [Many titles at once]
+      summary: Drops the copies of up to 2,000 titles, in all their revisions, and keeps their hashes
+      description: It answers after some seconds, and says how far it has come. With `idle`, a member that does not answer gives 409. It takes the admin token.
+      requestBody: {required: true, content: {application/json: {schema: {$ref: '#/components/schemas/PruneRequest'}}}}
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: '#/components/schemas/Pruned'}}}}
+        default: {$ref: '#/components/responses/Refusal'}
   /api/v1/warm:
     post:
       operationId: warmTitles
       tags: [Many titles at once]
       summary: Pins up to 10,000 titles at the head of prewarm, in this order
+      description: It takes the admin token, or one with the role `titles`.
+      parameters:
+        - {$ref: '#/components/parameters/place'}
+        - {$ref: '#/components/parameters/idempotencyKey'}
+      requestBody: {required: true, content: {application/json: {schema: {$ref: '#/components/schemas/IDs'}}}}
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: '#/components/schemas/IDs'}}}}
+        default: {$ref: '#/components/responses/Refusal'}
+  /api/v1/warm/prepared:
+    post:
+      operationId: prepareTitles
+      tags: [Many titles at once]
+      summary: Does the same for the ladders that the titles' profiles prepare
       description: It takes the admin token, or one with the role `titles`.
       parameters:
         - {$ref: '#/components/parameters/place'}
@@ -358,7 +385,11 @@ paths:
         - {name: base, in: query, schema: {type: string}, description: The folder in which relative sources lie.}
         - {name: prefix, in: query, schema: {type: string}, description: An s3 URL whose videos are imported in place of a body.}
         - {name: profile, in: query, schema: {type: string}, description: 'In place of a body, the titles that have an earlier definition of this profile. Each gets the present one.'}
+        - {name: ignore_column, in: query, schema: {type: array, items: {type: string}}, description: 'A column that wick does not read, as NAME, or as NAME=VALUE to make rows with another value bad. Any other filled one refuses the catalogue.'}
+        - {name: confirm, in: query, schema: {type: string}, description: The code of an earlier refusal. It says that none of the new files which that named is a restricted film.}
         - {name: replace, in: query, schema: {type: boolean}, description: Other media under a known id becomes a new revision.}
+        - {name: take, in: query, schema: {type: array, items: {type: string}}, description: The code of a new track that goes in. CODE=audio2 gives it the labels of that track.}
+        - {name: leave, in: query, schema: {type: array, items: {type: string}}, description: 'The code of a new track that stays out, as if it had been removed.'}
         - {name: undelete, in: query, schema: {type: boolean}, description: Deleted ids come back as new revisions.}
         - {name: skip_bad, in: query, schema: {type: boolean}, description: Import the good rows and list the rest.}
         - {name: reencode, in: query, schema: {type: boolean}, description: 'With `replace`, the same media becomes a new revision too.'}
@@ -382,7 +413,11 @@ paths:
         - {name: base, in: query, schema: {type: string}, description: The folder in which relative sources lie.}
         - {name: prefix, in: query, schema: {type: string}, description: An s3 URL whose videos are imported in place of a body.}
         - {name: profile, in: query, schema: {type: string}, description: 'In place of a body, the titles that have an earlier definition of this profile. Each gets the present one.'}
+        - {name: ignore_column, in: query, schema: {type: array, items: {type: string}}, description: 'A column that wick does not read, as NAME, or as NAME=VALUE to make rows with another value bad. Any other filled one refuses the catalogue.'}
+        - {name: confirm, in: query, schema: {type: string}, description: The code of an earlier refusal. It says that none of the new files which that named is a restricted film.}
         - {name: replace, in: query, schema: {type: boolean}, description: Other media under a known id becomes a new revision.}
+        - {name: take, in: query, schema: {type: array, items: {type: string}}, description: The code of a new track that goes in. CODE=audio2 gives it the labels of that track.}
+        - {name: leave, in: query, schema: {type: array, items: {type: string}}, description: 'The code of a new track that stays out, as if it had been removed.'}
         - {name: undelete, in: query, schema: {type: boolean}, description: Deleted ids come back as new revisions.}
         - {name: skip_bad, in: query, schema: {type: boolean}, description: Import the good rows and list the rest.}
         - {name: reencode, in: query, schema: {type: boolean}, description: 'With `replace`, the same media becomes a new revision too.'}
@@ -459,6 +494,19 @@ paths:
       responses:
         "200": {description: OK, content: {application/json: {schema: {$ref: '#/components/schemas/Signed'}}}}
         default: {$ref: '#/components/responses/Refusal'}
+  /api/v1/subjects/revoke:
+    post:
+      operationId: revokeSubjects
+      tags: [Signed URLs]
+      summary: Ends the URLs that were signed for up to 1,000 accounts so far
+      description: Later ones work. It takes the admin token, or one with the role `sign`. It answers once the change holds on every node, so allow it a minute.
+      parameters:
+        - {$ref: '#/components/parameters/place'}
+        - {$ref: '#/components/parameters/idempotencyKey'}
+      requestBody: {required: true, content: {application/json: {schema: {$ref: '#/components/schemas/Subjects'}}}}
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {allOf: [{$ref: '#/components/schemas/RevokedSubjects'}, {$ref: '#/components/schemas/Unconfirmed'}]}}}}
+        default: {$ref: '#/components/responses/Refusal'}
   /api/v1/keys:
     get:
       operationId: listKeys
@@ -475,7 +523,7 @@ paths:
       operationId: rotateKeys
       tags: [Signed URLs]
       summary: Brings in a new signing key
-      description: It takes the admin token. It answers once the change holds on every node, so allow it a minute.
+      description: It needs `Wick-Place`. It takes the admin token. It answers once the change holds on every node, so allow it a minute.
       parameters:
         - {$ref: '#/components/parameters/place'}
         - {$ref: '#/components/parameters/idempotencyKey'}
@@ -533,10 +581,10 @@ paths:
       operationId: createToken
       tags: [Tokens and the secret]
       summary: Makes a token that has one role
-      description: It takes the admin token.
+      description: It needs `Wick-Place`. It takes the admin token.
       parameters:
         - {name: name, in: path, required: true, schema: {type: string}}
-        - {name: role, in: query, schema: {type: string, enum: [titles, sign, worker]}, description: The default is `titles`.}
+        - {name: role, in: query, schema: {type: string, enum: [titles, sign, worker, edge]}, description: The default is `titles`.}
         - {$ref: '#/components/parameters/place'}
         - {$ref: '#/components/parameters/idempotencyKey'}
       responses:
@@ -545,10 +593,11 @@ paths:
     delete:
       operationId: revokeToken
       tags: [Tokens and the secret]
-      summary: Ends a named token, and lists the others
+      summary: Ends a named token and the URLs that it has signed, and lists the other tokens
       description: It takes the admin token. It answers once the change holds on every node, so allow it a minute.
       parameters:
         - {name: name, in: path, required: true, schema: {type: string}}
+        - {name: grace, in: query, schema: {type: integer}, description: Seconds for which its URLs still play. The token itself ends at once.}
         - {$ref: '#/components/parameters/place'}
         - {$ref: '#/components/parameters/idempotencyKey'}
       responses:
@@ -569,9 +618,9 @@ paths:
         default: {$ref: '#/components/responses/Refusal'}
   /api/v1/authorities:
     post:
-      operationId: trustAuthority
+      operationId: beginRotation
       tags: [Tokens and the secret]
-      summary: Has every node accept the certificates of a further authority
+      summary: Stores what nodes on new cluster files can't derive
       description: It is the first step of `wick secret rotate`, and needs the operator's cluster file too. It takes the admin token. It answers once the change holds on every node, so allow it a minute.
       parameters:
         - {$ref: '#/components/parameters/place'}
@@ -581,26 +630,16 @@ paths:
         "200": {description: OK, content: {application/json: {schema: {allOf: [{type: object}, {$ref: '#/components/schemas/Unconfirmed'}]}}}}
         default: {$ref: '#/components/responses/Refusal'}
     put:
-      operationId: keepAuthority
+      operationId: finishRotation
       tags: [Tokens and the secret]
       summary: Ends all other authorities, and rotates the admin token and the signing keys
-      description: It is the last step of `wick secret rotate`, and needs the operator's cluster file too. It takes the admin token. It answers once the change holds on every node, so allow it a minute.
+      description: It is `wick secret rotate --finish`, and needs the operator's cluster file too. It takes the admin token. It answers once the change holds on every node, so allow it a minute.
       parameters:
         - {$ref: '#/components/parameters/place'}
         - {$ref: '#/components/parameters/idempotencyKey'}
       requestBody: {required: true, content: {application/json: {schema: {$ref: '#/components/schemas/AuthorityRequest'}}}}
       responses:
-        "200": {description: OK, content: {application/json: {schema: {allOf: [{type: object}, {$ref: '#/components/schemas/Unconfirmed'}]}}}}
-        default: {$ref: '#/components/responses/Refusal'}
-  /api/v1/authorities/loan:
-    post:
-      operationId: lendTrust
-      tags: [Tokens and the secret]
-      summary: Has the node trust further authorities while this request lasts, and answers once its ledger is current
-      description: '`wick secret rotate` sends it to a node that has its new file, and no ledger that knows of the rotation. It is for wick''s own commands, which call the peer port with the operator''s certificate. No token will do.'
-      requestBody: {required: true, content: {application/json: {schema: {$ref: '#/components/schemas/TrustLoan'}}}}
-      responses:
-        "200": {description: OK, content: {application/json: {schema: {type: object}}}}
+        "200": {description: OK, content: {application/json: {schema: {allOf: [{$ref: '#/components/schemas/RotationResult'}, {$ref: '#/components/schemas/Unconfirmed'}]}}}}
         default: {$ref: '#/components/responses/Refusal'}
   /api/v1/status:
     get:
@@ -649,6 +688,17 @@ paths:
       responses:
         "200": {description: OK, content: {application/json: {schema: {$ref: '#/components/schemas/Starts'}}}}
         default: {$ref: '#/components/responses/Refusal'}
+  /api/v1/traffic:
+    get:
+      operationId: getTraffic
+      tags: [Monitoring]
+      summary: Gives the viewers, the bytes sent and the bytes read from sources, now and by the hour
+      description: It takes the admin token.
+      parameters:
+        - {name: hours, in: query, schema: {type: integer}, description: 'From 1 to 1,488. The default is 24.'}
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: '#/components/schemas/Traffic'}}}}
+        default: {$ref: '#/components/responses/Refusal'}
   /api/v1/story:
     get:
       operationId: getStory
@@ -656,7 +706,7 @@ paths:
       summary: Gathers one viewer's requests from all nodes, and says why it waited
       description: It takes the admin token.
       parameters:
-        - {name: viewer, in: query, schema: {type: string}, description: 'Its ticket, a URL with that, the id in that, its CMCD session id, or its IP address.'}
+        - {name: viewer, in: query, schema: {type: string}, description: 'Its ticket, a URL with that, the id in that, its subject, its CMCD session id, or its IP address.'}
       responses:
         "200": {description: OK, content: {application/json: {schema: {$ref: '#/components/schemas/Story'}}}}
         default: {$ref: '#/components/responses/Refusal'}
@@ -693,6 +743,19 @@ paths:
         - {name: force, in: query, schema: {type: integer, enum: [1]}, description: 'Remove a node that is down, whatever it holds.'}
         - {$ref: '#/components/parameters/place'}
         - {$ref: '#/components/parameters/idempotencyKey'}
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {type: object}}}}
+        default: {$ref: '#/components/responses/Refusal'}
+  /api/v1/zones:
+    patch:
+      operationId: setZones
+      tags: [Nodes]
+      summary: Puts hosts in zones
+      description: Repair then moves the copies that share one. It takes the admin token.
+      parameters:
+        - {$ref: '#/components/parameters/place'}
+        - {$ref: '#/components/parameters/idempotencyKey'}
+      requestBody: {required: true, content: {application/json: {schema: {$ref: '#/components/schemas/ZonesRequest'}}}}
       responses:
         "200": {description: OK, content: {application/json: {schema: {type: object}}}}
         default: {$ref: '#/components/responses/Refusal'}
@@ -786,6 +849,41 @@ paths:
       responses:
         "200": {description: OK, content: {application/json: {schema: {$ref: '#/components/schemas/ReadLease'}}}}
         default: {$ref: '#/components/responses/Refusal'}
+  /api/v1/config:
+    get:
+      operationId: listSettings
+      tags: [Settings]
+      summary: Gives what `wick config` shows
+      description: It takes the admin token.
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: '#/components/schemas/Settings'}}}}
+        default: {$ref: '#/components/responses/Refusal'}
+  /api/v1/config/{name}:
+    put:
+      operationId: setSetting
+      tags: [Settings]
+      summary: Gives a setting a value for the whole cluster, and lists them all
+      description: It needs `Wick-Place`, unless the value only takes access away. It takes the admin token. It answers once the change holds on every node, so allow it a minute.
+      parameters:
+        - {name: name, in: path, required: true, schema: {type: string}}
+        - {$ref: '#/components/parameters/place'}
+        - {$ref: '#/components/parameters/idempotencyKey'}
+      requestBody: {required: true, content: {application/json: {schema: {$ref: '#/components/schemas/SettingRequest'}}}}
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {allOf: [{$ref: '#/components/schemas/Settings'}, {$ref: '#/components/schemas/Unconfirmed'}]}}}}
+        default: {$ref: '#/components/responses/Refusal'}
+    delete:
+      operationId: unsetSetting
+      tags: [Settings]
+      summary: Has the nodes go by their flags again
+      description: It needs `Wick-Place`. It takes the admin token. It answers once the change holds on every node, so allow it a minute.
+      parameters:
+        - {name: name, in: path, required: true, schema: {type: string}}
+        - {$ref: '#/components/parameters/place'}
+        - {$ref: '#/components/parameters/idempotencyKey'}
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {allOf: [{$ref: '#/components/schemas/Settings'}, {$ref: '#/components/schemas/Unconfirmed'}]}}}}
+        default: {$ref: '#/components/responses/Refusal'}
   /api/v1/ledger:
     get:
       operationId: getBackup
@@ -840,7 +938,7 @@ paths:
       tags: [Backups and recovery]
       summary: Ends the certificate of every id up to the given one, unless it is a member's
       description: It is for wick's own commands, which call the peer port with the operator's certificate. No token will do.
-      requestBody: {required: true, content: {application/json: {schema: {$ref: '#/components/schemas/Member'}}}}
+      requestBody: {required: true, content: {application/json: {schema: {$ref: '#/components/schemas/OthersRequest'}}}}
       responses:
         "200": {description: OK, content: {application/json: {schema: {type: object}}}}
         default: {$ref: '#/components/responses/Refusal'}
@@ -852,6 +950,25 @@ paths:
       description: It lists the archive and outwaits given-up nodes, however long that takes. It is for wick's own commands, which call the peer port with the operator's certificate. No token will do.
       responses:
         "200": {description: OK, content: {application/json: {schema: {$ref: '#/components/schemas/ReopenResult'}}}}
+        default: {$ref: '#/components/responses/Refusal'}
+  /api/v1/recovery/serve:
+    post:
+      operationId: serveAgain
+      tags: [Backups and recovery]
+      summary: Has a recovered cluster serve media, once the takedowns since its backup have been repeated
+      description: It is for wick's own commands, which call the peer port with the operator's certificate. No token will do.
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {type: object}}}}
+        default: {$ref: '#/components/responses/Refusal'}
+  /api/v1/recovery/absent:
+    post:
+      operationId: accountForNodes
+      tags: [Backups and recovery]
+      summary: Tells a recovered cluster of the nodes that may have taken no part, and of what became of them
+      description: It is for wick's own commands, which call the peer port with the operator's certificate. No token will do.
+      requestBody: {required: true, content: {application/json: {schema: {$ref: '#/components/schemas/AbsentNodesRequest'}}}}
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: '#/components/schemas/AbsentNodes'}}}}
         default: {$ref: '#/components/responses/Refusal'}
 components:
   securitySchemes:
@@ -899,6 +1016,20 @@ components:
             2XX: {description: "The event is delivered, if this comes within 10 s."}
             default: {description: The event is sent again.}
   schemas:
+    AbsentNodes:
+      type: object
+      description: Lists those that took no part in a recovery, and are not accounted for.
+      properties:
+        may_serve: {type: array, items: {type: string}, description: 'May hold a read lease of an unknown length, so takedowns act but fail.'}
+        unread_disks: {type: array, items: {type: string}, description: 'No members any more, and their disks may have takedowns that the cluster lacks.'}
+    AbsentNodesRequest:
+      type: object
+      description: What the operator knows of the nodes that may have taken no part in a recovery.
+      properties:
+        heard: {type: array, items: {$ref: '#/components/schemas/Member'}, description: Lists every node that may have data. Only the first request of a recovery needs it.}
+        ready: {type: array, items: {type: string}, description: Names the members that were seen to be ready in this history. The coordinator may not know that yet.}
+        "off": {type: array, items: {type: string}, description: Names nodes that are switched off.}
+        ignore: {type: array, items: {type: string}, description: 'Names nodes that are no members any more, and whose disks are not to be read.'}
     Audience:
       type: object
       description: Estimates how many viewers all slots could carry at once, with what is saved now. Each figure is at most MostViewers.
@@ -914,6 +1045,22 @@ components:
         authority: {type: string}
         grace: {type: number, description: Seconds.}
         endorsement: {type: string, format: byte, description: 'The outgoing secret''s signature of the authority, for workers that miss the rotation.'}
+    AwaitedServe:
+      type: object
+      description: Says that a recovered cluster has its backup, and that no surviving ledger or disk was as new.
+      properties:
+        backup_made: {type: string, format: date-time, description: Left out if the backup does not say.}
+    Backups:
+      type: object
+      description: Describes the scheduled backups.
+      required: [location, every]
+      properties:
+        location: {type: string}
+        every: {type: number, description: Seconds.}
+        last: {type: string, format: date-time, description: 'When the newest was made, and `age` how many seconds ago. They are absent until there is one.'}
+        age: {type: number}
+        bytes: {type: integer, format: int64}
+        failure: {type: string, description: 'Says at which node the last attempt failed, and why.'}
     BadRow:
       type: object
       description: A row that was left out.
@@ -957,13 +1104,14 @@ components:
         popularity: {type: number}
         segments: {type: integer, description: In each rendition.}
         segment_duration: {type: number, description: 'That of every segment but the last and those beside a cue, in seconds.'}
-        state: {type: string, enum: [available, withdrawn, embargoed, expired]}
+        state: {type: string, enum: [available, withdrawn, embargoed, expired, deleted]}
         available_from: {type: string, format: date-time}
         available_until: {type: string, format: date-time}
         protected: {type: boolean, description: It plays only encrypted.}
         staged: {type: boolean, description: Only a preview plays this revision.}
         live_revision: {type: integer, description: The one that viewers get while another is staged.}
         source: {type: string, description: Without password or query.}
+        locations: {type: array, items: {type: string}, description: 'Lists every place at which that file is known, with `source` first. Any one of them will do.'}
         source_digested: {type: boolean, description: 'Says that the source has been read through, so that a touch or a move costs nothing.'}
         layout: {type: string, description: What its import was told of the source's audio channels.}
         profile: {type: string}
@@ -971,6 +1119,8 @@ components:
         end: {type: number, description: The second of the master at which the title ends.}
         loudness: {type: number, description: 'The target in LUFS, such as -23.'}
         cues: {type: array, items: {type: number}, description: 'Seconds of the master, for advertisements; an empty list removes them.'}
+        tracks_removed: {type: boolean, description: It lacks some that its source has.}
+        usage: {allOf: [{$ref: '#/components/schemas/Usage'}], description: Only if it is asked for.}
         encoder: {type: string}
         tracks: {type: array, items: {$ref: '#/components/schemas/Track'}}
         keys: {type: array, items: {$ref: '#/components/schemas/KeyInUse'}}
@@ -980,7 +1130,7 @@ components:
         saved_segments: {type: integer}
         saved_bytes: {type: integer, format: int64, description: Of one copy.}
         health: {$ref: '#/components/schemas/Health'}
-        unconfirmed: {type: array, items: {type: string}, description: 'Lists, during an upgrade, the nodes of the last release that have not said that they have the change. One that is cut off goes on without it. Only a rotation of the admin token has this: other changes then get 503.'}
+        prepared: {type: array, items: {$ref: '#/components/schemas/PreparedLadder'}, description: Has the ladders that idle slots make. `saved` and its totals leave their segments out.}
         unsettled: {type: string, description: 'Says why a rotation of the admin token must be repeated, with the new token, before it is final.'}
     Cluster:
       type: object
@@ -1001,22 +1151,30 @@ components:
         restoring: {type: boolean, description: 'A backup is being merged in, or was cut short.'}
         recovered: {type: boolean, description: 'Says that the cluster went on after a loss, and `awaits_restore` that it serves no media yet.'}
         awaits_restore: {type: boolean}
+        serves_restored: {type: boolean, description: Comes with `awaits_restore` while a large restore has opened the titles that have their records.}
+        awaits_serve: {allOf: [{$ref: '#/components/schemas/AwaitedServe'}], description: 'Comes with `awaits_restore` once the backup is in, and only the operator''s word is missing.'}
+        may_serve: {type: array, items: {type: string}, description: 'May hold a read lease of an unknown length, so takedowns act but fail.'}
+        unread_disks: {type: array, items: {type: string}, description: 'No members any more, and their disks may have takedowns that the cluster lacks.'}
         disputed: {type: array, items: {type: string}, description: 'Lists up to 1,000 titles that two ledgers decided differently, in an unknown order. The stricter value acts, and the cluster''s own media plays, until an operator decides again.'}
         doubles: {type: array, items: {$ref: '#/components/schemas/Double'}, description: 'Lists up to 1,000 titles that play a restricted title''s film without its restrictions. It comes with `attention`.'}
         half_rotated: {type: boolean, description: 'Says that a rotation of the secret is under way, or was cut short.'}
+        outdated_files: {type: array, items: {type: string}, description: Lists the hosts whose cluster file still trusts a secret that has ended. It needs `health`.}
         failing_webhooks: {type: array, items: {type: string}, description: Names those that have an event which could not be delivered yet.}
+        removal_in_doubt: {type: array, items: {type: string}, description: Lists the members that a lost ledger may have removed. They serve no viewers.}
         removed_with_secret: {type: array, items: {type: string}, description: Lists the removed nodes whose cluster file still has the secret.}
         blank: {type: boolean, description: Says that this node's ledger is empty.}
         empty: {type: array, items: {type: string}, description: 'Lists the nodes that answer and have no log, and so no vote. It comes with `attention`, if there is no coordinator.'}
         version: {type: integer, description: That of the formats that the cluster writes. It rises once every node reads a higher one. `newest_version` is the highest that the answering node reads.}
         newest_version: {type: integer}
         warming: {type: array, items: {type: string}, description: Lists the titles that are pinned at the head of prewarm and not yet whole.}
+        prepared: {type: array, items: {$ref: '#/components/schemas/PreparedShare'}, description: Lists the prepared forms that viewers are offered.}
         lost_folders: {type: array, items: {type: string}, description: 'Lists the nodes with a folder that is out of reach, and may have copies of deleted titles.'}
         deleting: {allOf: [{$ref: '#/components/schemas/Deleting'}], description: 'Set until the last copy and record of every deleted title is gone, but for those.'}
         profile: {$ref: '#/components/schemas/Profile'}
         queued: {$ref: '#/components/schemas/ByClass'}
         claimed: {type: number, description: The share of the live slots that admitted viewers need.}
         door_closed: {type: boolean, description: Viewers who would add cold work are refused.}
+        too_costly: {type: integer, description: Counts those in `ladders` whose titles' higher renditions even idle slots could not encode at the pace of play.}
         ladders: {type: object, additionalProperties: {type: integer}, description: 'Counts the new viewers of about the last minute by the top of their ladder, such as "480p".'}
         nodes: {type: array, items: {$ref: '#/components/schemas/Node'}}
         failures: {type: array, items: {$ref: '#/components/schemas/Failure'}}
@@ -1027,6 +1185,10 @@ components:
         apart: {type: array, items: {type: string}}
         partial: {type: string, description: 'Says why the coordinator''s part (slots, queues, faults, failures) is missing, if it is.'}
         room: {$ref: '#/components/schemas/Room'}
+        backups: {allOf: [{$ref: '#/components/schemas/Backups'}], description: Absent if none are scheduled.}
+        settings: {type: array, items: {$ref: '#/components/schemas/Setting'}, description: Those of `wick config`.}
+        shares: {type: array, items: {$ref: '#/components/schemas/Share'}, description: Absent while the coordinator runs the only queue.}
+        zones: {allOf: [{$ref: '#/components/schemas/Zones'}], description: Absent if no host has a zone.}
         setbacks: {type: array, items: {$ref: '#/components/schemas/Setback'}, description: 'Only /api/v1/cluster?health=1 has these, since it asks every node.'}
         unreached: {type: array, items: {type: string}, description: Nodes that the answering one can't reach.}
         attention: {type: array, items: {type: string}, description: 'All that is wrong, gravest first.'}
@@ -1059,13 +1221,14 @@ components:
         time: {type: string, format: date-time, description: When the request arrived.}
         node: {type: string}
         viewer: {type: string, description: The id inside the viewer's ticket.}
+        subject: {type: string, description: The account that the URL was signed for.}
         session: {type: string, description: The player's CMCD session id.}
         address: {type: string, description: 'The nearest that is no trusted proxy''s; of IPv6, the /64.'}
         agent: {type: string, description: 'The User-Agent, only where a title is opened.'}
         method: {type: string}
         path: {type: string, description: From /titles/ onward; left out if it is not a path of wick's.}
         status: {type: integer}
-        bytes: {type: integer, description: The reply's Content-Length.}
+        bytes: {type: integer, description: 'The length of the reply''s body, so 0 for a HEAD.'}
         reason: {type: string, description: 'Why the request was refused, as in the metric wick_origin_refusals_total.'}
         message: {type: string, description: The refusal in words.}
         left: {type: boolean, description: The viewer hung up before the reply began.}
@@ -1099,12 +1262,12 @@ components:
       description: The body of a request to a webhook, in the form of Standard Webhooks.
       required: [type, timestamp, data]
       properties:
-        type: {type: string, enum: [title.ready, title.broken, title.warm, title.withdrawn, title.gone]}
+        type: {type: string, enum: [title.ready, title.broken, title.warm, title.withdrawn, title.gone, catalog.resync]}
         timestamp: {type: string, format: date-time, description: When the coordinator noticed it.}
         data: {$ref: '#/components/schemas/EventData'}
     EventData:
       type: object
-      description: Names the title that an event is about.
+      description: Names the title that an event is about. In a catalog.resync, the id is empty.
       required: [id]
       properties:
         id: {type: string}
@@ -1128,6 +1291,14 @@ components:
         seconds: {type: number}
         cause: {type: string, description: 'A refusal''s reason, or what took most of the time: admission, queue, encode, copy, commit, fetch, send, refused (earlier attempts), unmade (the segment did not come), node (the node itself), or elsewhere (wick answered in time).'}
         text: {type: string}
+    Flag:
+      type: object
+      description: One value of a flag, and the nodes that have it.
+      required: [value, nodes]
+      properties:
+        value: {type: array, items: {type: string}}
+        default: {type: boolean}
+        nodes: {type: array, items: {type: string}}
     Fleet:
       type: object
       description: Sums up the workers, of which there may be thousands.
@@ -1151,7 +1322,7 @@ components:
       description: A content key that the caller has. Its values are hexadecimal.
       required: [kid, key]
       properties:
-        tracks: {type: string, enum: [audio, sd, hd], description: 'Audio, sd or hd. A key without it is for all the tracks that have no other.'}
+        tracks: {type: string, enum: [audio, sd, hd, uhd], description: 'Audio, sd, hd or uhd. A key without it is for all the tracks that have no other, but uhd then shares the key of hd.'}
         kid: {type: string}
         key: {type: string}
         iv: {type: string}
@@ -1181,7 +1352,6 @@ components:
         bad: {type: integer}
         bytes_read: {type: integer, format: int64}
         fraction: {type: number, description: 'Goes from 0 to 1. Each source has an equal share of it, which fills as that is read.'}
-        ignored_columns: {type: string, description: 'Names the catalogue''s columns that wick does not read, in a sentence.'}
         result: {$ref: '#/components/schemas/ImportResult'}
         failure: {$ref: '#/components/schemas/Error'}
     ImportEvent:
@@ -1194,7 +1364,6 @@ components:
         bad: {type: integer}
         bytes_read: {type: integer, format: int64}
         fraction: {type: number, description: 'Goes from 0 to 1. Each source has an equal share of it, which fills as that is read.'}
-        ignored_columns: {type: string, description: 'Names the catalogue''s columns that wick does not read, in a sentence.'}
         result: {$ref: '#/components/schemas/ImportResult'}
         failure: {$ref: '#/components/schemas/Error'}
     ImportResult:
@@ -1216,7 +1385,7 @@ components:
         differing: {type: integer, description: Counts the titles that an import of defaults left with other values than their rows have.}
         differing_ids: {type: array, items: {type: string}}
         changes: {type: array, items: {$ref: '#/components/schemas/Change'}, description: Only of a dry run.}
-        notes: {type: array, items: {type: string}, description: Such as which columns or files were passed over.}
+        notes: {type: array, items: {type: string}, description: Such as which files were passed over.}
     ImportTitle:
       type: object
       description: How far an import has come with one row.
@@ -1270,7 +1439,7 @@ components:
       required: [scheme, tracks, kid, systems]
       properties:
         scheme: {type: string, enum: [cbcs, cenc]}
-        tracks: {type: string, enum: [audio, sd, hd]}
+        tracks: {type: string, enum: [audio, sd, hd, uhd]}
         kid: {type: string}
         iv: {type: string, description: Only cbcs has a constant one.}
         systems: {type: array, items: {type: string}}
@@ -1305,6 +1474,13 @@ components:
         node: {type: string}
         revisions: {type: array, items: {type: string}, description: Left out if it may be any that was deleted.}
         reason: {type: string}
+    Machine:
+      type: object
+      description: One of the nodes that have had an id.
+      required: [id]
+      properties:
+        id: {type: string}
+        join: {type: string, description: The random name of its join; a founder has none.}
     Member:
       type: object
       description: Says where a node is.
@@ -1312,6 +1488,7 @@ components:
       properties:
         id: {type: string}
         host: {type: string}
+        zone: {type: string}
         url: {type: string}
         peer_addr: {type: string}
     MembersRequest:
@@ -1323,12 +1500,13 @@ components:
     NamedProfile:
       type: object
       description: A ladder with its name, and the count of its titles.
-      required: [name, rungs, titles, outdated]
+      required: [name, titles, outdated]
       properties:
         name: {type: string}
         rungs: {type: array, items: {type: string}, description: 'Such as 720p, 144p:100k:15fps or source.'}
         stereo_bitrate: {type: string, description: Such as 64k.}
         pass_ac3: {type: boolean, description: Pass AC-3 and E-AC-3 audio through.}
+        prepare: {type: string, description: 'Names the ladders that idle slots make: h264, av1, both with a comma, or none. The default is h264. Given alone, it changes nothing else of a profile, which may then be "standard".'}
         titles: {type: integer}
         outdated: {type: integer, description: Counts those of its titles that still have an earlier definition.}
         held: {type: array, items: {type: string}, description: 'Names the titles whose live revision has an earlier definition, while another is staged.'}
@@ -1350,6 +1528,8 @@ components:
         role: {type: string, enum: [main, dub, commentary, description, captions]}
         default: {type: boolean}
         forced: {type: boolean}
+        take: {type: array, items: {type: string}, description: And `leave` have the codes of the tracks that a refusal asked about.}
+        leave: {type: array, items: {type: string}}
     Node:
       type: object
       description: A member and its state.
@@ -1357,8 +1537,10 @@ components:
       properties:
         id: {type: string}
         host: {type: string}
+        zone: {type: string}
         url: {type: string}
         peer_addr: {type: string}
+        join: {type: string, description: Tells it from any other machine that has had its id. A founder has none.}
         up: {type: boolean}
         slots: {type: integer}
         busy: {allOf: [{$ref: '#/components/schemas/ByClass'}], description: Slots in use.}
@@ -1373,6 +1555,24 @@ components:
         notice: {type: string, description: Why it lacks an encoder.}
         disk_tight: {type: boolean, description: Too full for prewarm.}
         stored_bytes: {type: integer, format: int64, description: 'Of its copies, spare ones too.'}
+    OthersRequest:
+      type: object
+      description: Names the node with the highest id that anyone has heard of.
+      required: [host, url, peer_addr]
+      properties:
+        id: {type: string}
+        host: {type: string}
+        zone: {type: string}
+        url: {type: string}
+        peer_addr: {type: string}
+        joins: {type: object, additionalProperties: {type: string}, description: 'Has the names of joins in the operator''s cluster file, by id, for a ledger that has lost them.'}
+    PassedOver:
+      type: object
+      description: A title that keeps its copies, since it is not safe or not wanted to drop them.
+      required: [id, reason]
+      properties:
+        id: {type: string}
+        reason: {type: string}
     Percentiles:
       type: object
       description: Describes some waits, in seconds.
@@ -1381,12 +1581,42 @@ components:
         count: {type: integer}
         p50: {type: number}
         p99: {type: number}
+    Period:
+      type: object
+      description: The traffic of some time.
+      required: [from, seconds, viewers, sent_bytes, source_bytes]
+      properties:
+        from: {type: string, format: date-time}
+        seconds: {type: number}
+        viewers: {type: number, description: 'The video that was sent, over the time: the mean number of viewers whom no CDN served.'}
+        sent_bytes: {type: integer, format: int64}
+        source_bytes: {type: integer, format: int64, description: Workers' reads aside.}
     Place:
       type: object
       description: A point in the order of the cluster's decisions.
       required: [place]
       properties:
         place: {type: string}
+    PreparedLadder:
+      type: object
+      description: A title's ladder in a form that takes fewer bits.
+      required: [form, wanted, offered, segments, saved_segments, saved_bytes]
+      properties:
+        form: {type: string, description: H264 or av1.}
+        wanted: {type: boolean, description: Its profile prepares it.}
+        offered: {type: boolean, description: 'And every segment has a copy in reach, so new viewers get it.'}
+        segments: {type: integer, description: Of all rungs.}
+        saved_segments: {type: integer}
+        saved_bytes: {type: integer, format: int64, description: Of one copy.}
+        failure: {type: string, description: 'Why a segment of it can''t be made, which does not break its title.'}
+    PreparedShare:
+      type: object
+      description: Estimates what one prepared form does, from a sample of the titles by their popularity.
+      required: [form, viewers, saves]
+      properties:
+        form: {type: string}
+        viewers: {type: number, description: The share who are offered it.}
+        saves: {type: number, description: The share of all video's bits that devices which play it are spared.}
     PriceList:
       type: object
       required: [video_ns, audio_ns, lead_in_ns, scatter]
@@ -1421,11 +1651,11 @@ components:
     ProfileDefinition:
       type: object
       description: Says which tracks the titles of a profile get.
-      required: [rungs]
       properties:
         rungs: {type: array, items: {type: string}, description: 'Such as 720p, 144p:100k:15fps or source.'}
         stereo_bitrate: {type: string, description: Such as 64k.}
         pass_ac3: {type: boolean, description: Pass AC-3 and E-AC-3 audio through.}
+        prepare: {type: string, description: 'Names the ladders that idle slots make: h264, av1, both with a comma, or none. The default is h264. Given alone, it changes nothing else of a profile, which may then be "standard".'}
     Profiles:
       type: object
       description: Lists the ladders by name.
@@ -1457,6 +1687,31 @@ components:
       properties:
         ids: {type: array, items: {type: string}}
         kept: {type: integer, description: 'Counts those that had these keys already, or keys from this server and account.'}
+    PruneRequest:
+      type: object
+      description: Names the titles to prune.
+      required: [ids]
+      properties:
+        ids: {type: array, items: {type: string}}
+        idle: {type: string, description: '`idle`, such as `90d`, keeps those that have neither expired nor been idle for so long. They lose only the quick tracks that a prepared ladder has replaced.'}
+        dry_run: {type: boolean, description: 'Changes nothing, and makes no trial encodes.'}
+    Pruned:
+      type: object
+      description: Says what a request to prune did.
+      required: [examined]
+      properties:
+        examined: {type: integer, description: 'How many of the ids it came to, which is at least one. Send the rest again.'}
+        titles: {type: array, items: {$ref: '#/components/schemas/PrunedTitle'}}
+        passed_over: {type: array, items: {$ref: '#/components/schemas/PassedOver'}}
+    PrunedTitle:
+      type: object
+      description: A title that has lost copies.
+      required: [id, segments, bytes]
+      properties:
+        id: {type: string}
+        segments: {type: integer}
+        bytes: {type: integer, format: int64, description: Of all copies.}
+        only_quick: {type: boolean, description: Only the tracks that a prepared ladder has replaced.}
     ReadLease:
       type: object
       description: Says how long a node goes on answering after it last reached a majority.
@@ -1486,6 +1741,7 @@ components:
         removed: {type: array, items: {type: string}, description: As its ledger knows.}
         revoked: {type: array, items: {type: string}, description: As its ledger or its disk knows.}
         joins: {type: object, additionalProperties: {type: string}, description: 'Names the machine that it means by an id, since a recovery can give an id out again.'}
+        revoked_machines: {type: array, items: {$ref: '#/components/schemas/Machine'}, description: Has the removals of earlier machines too.}
         parent: {type: string, description: Its history shares the entries of `parent` through `fork`.}
         fork: {type: integer, format: int64}
         listening: {type: boolean, description: 'Says that the node has just started, and may yet hear of more members.'}
@@ -1495,6 +1751,7 @@ components:
         disk_full: {type: boolean, description: 'Says that its disk seems to have no room for the ledger, so that it would refuse to begin one.'}
         new: {type: boolean, description: Says that the node shows no trace of any cluster.}
         awaits_restore: {type: boolean}
+        awaits_serve: {allOf: [{$ref: '#/components/schemas/AwaitedServe'}], description: As in Cluster.}
     ReopenResult:
       type: object
       description: The outcome of a recovery with no backup.
@@ -1517,13 +1774,22 @@ components:
         lost_tokens: {type: array, items: {type: string}, description: 'Lists the title tokens that only the backup has, and which may have been revoked since.'}
         unkeyed: {type: array, items: {type: string}, description: 'Lists the restored titles whose content keys this cluster can''t read, up to 1,000.'}
         disputed: {type: array, items: {type: string}, description: Lists the titles that the status names as disputed after the restore.}
-        disputed_settings: {type: array, items: {type: string}, description: 'Lists the webhooks and profiles that the cluster and the backup had each changed, in an unknown order.'}
+        disputed_settings: {type: array, items: {type: string}, description: 'Lists the webhooks, profiles, zones and settings that the cluster and the backup had each changed, in an unknown order.'}
         removed_nodes: {type: array, items: {type: string}, description: 'Lists the members that now leave the cluster, since the backup has removed their ids.'}
         unsearched: {type: string, description: 'Says why the archive could not be listed for segments that were evicted after the backup, or why another cluster''s objects could not be copied.'}
         new_token: {type: boolean, description: And `new_keys` say that the backup had later rotations.}
         new_keys: {type: boolean}
         foreign: {type: boolean, description: 'Says that the backup is not known to be this cluster''s, so it deleted and revoked nothing.'}
         reopened: {type: boolean, description: The cluster had waited for it.}
+        awaits_serve: {allOf: [{$ref: '#/components/schemas/AwaitedServe'}], description: 'Says that the cluster had waited for it, and now waits for the operator''s word.'}
+        may_serve: {type: array, items: {type: string}, description: 'May hold a read lease of an unknown length, so takedowns act but fail.'}
+        unread_disks: {type: array, items: {type: string}, description: 'No members any more, and their disks may have takedowns that the cluster lacks.'}
+    RevokedSubjects:
+      type: object
+      description: The end of some accounts' URLs.
+      required: [cutoffs]
+      properties:
+        cutoffs: {type: object, additionalProperties: {type: integer, format: int64}, description: 'Has a Unix time for each subject. A URL that says it was signed before then is refused. It is about a minute ahead, so a service that signs URLs itself dates them no earlier.'}
     Room:
       type: object
       description: What the disks can still take.
@@ -1531,16 +1797,22 @@ components:
       properties:
         bytes: {type: integer, format: int64}
         lasts: {type: integer, format: int64, description: 'Seconds, at the viewers'' recent pace.'}
+        burst: {type: boolean, description: That pace has lasted for under 15 minutes.}
         refusal: {type: string, description: Why no segment can be saved now.}
         closed: {type: boolean, description: New viewers of unsaved titles are refused.}
         evicted: {type: integer, format: int64, description: Segments that only the archive holds.}
-        archive: {type: string, description: The answering node's --archive.}
+        archive: {type: string, description: Where the answering node evicts to.}
         archive_fault: {type: string, description: Why some node can't use the archive.}
     RotateRequest:
       type: object
       description: Asks for a new admin token, or a new signing key.
       properties:
         grace: {type: number, description: 'The seconds for which the present one stays good. The default is none for the token, and a day for keys.'}
+    RotationResult:
+      type: object
+      description: The end of a rotation.
+      properties:
+        left_out: {type: array, items: {type: string}, description: Lists the members that were down. They can return only with their new files.}
     Segment:
       type: object
       description: The ledger's word on one segment. An unsaved one has no other field.
@@ -1552,6 +1824,7 @@ components:
         epoch: {type: integer, format: int64}
         holders: {type: array, items: {type: string}}
         archived: {type: boolean, description: 'Says that the archive has the segment, which may then have no holders.'}
+        pruned: {type: boolean, description: 'Says that the segment is not saved, but can be saved again only with this hash.'}
     Setback:
       type: object
       description: Counts the viewers' requests of the last minute that were refused, failed or were late, for one cause.
@@ -1560,6 +1833,41 @@ components:
         cause: {type: string}
         count: {type: integer}
         titles: {type: array, items: {type: string}, description: The first few.}
+    Setting:
+      type: object
+      description: One setting, as it acts on the node that answers.
+      required: [name, value, from]
+      properties:
+        name: {type: string}
+        value: {type: array, items: {type: string}, description: 'As it would be set: a list''s items, or one word such as on or none.'}
+        from: {type: string, description: 'Cluster, flags or default.'}
+        flags: {type: array, items: {$ref: '#/components/schemas/Flag'}, description: Groups the members by the flag that they last started with. It is absent if none had one.}
+        strictest: {type: boolean, description: Says that the strictest of those flags acts on every node. Otherwise each node goes by its own.}
+    SettingRequest:
+      type: object
+      description: Gives a setting a value for the whole cluster.
+      required: [value]
+      properties:
+        value: {type: array, items: {type: string}, description: 'A list''s items, or one word such as on or none.'}
+    Settings:
+      type: object
+      description: Lists the settings of "wick config".
+      required: [settings]
+      properties:
+        settings: {type: array, items: {$ref: '#/components/schemas/Setting'}}
+    Share:
+      type: object
+      description: A part of the titles and of the workers, for which one member runs the queue.
+      required: [number, deputy, titles, workers, slots, slots_wanted, leases, busy]
+      properties:
+        number: {type: integer}
+        deputy: {type: string}
+        titles: {type: number, description: 'Its part of the catalogue, from 0 to 1.'}
+        workers: {type: integer}
+        slots: {type: integer}
+        slots_wanted: {type: integer}
+        leases: {type: integer}
+        busy: {type: number, description: The part of the last few seconds that its queue has spent working.}
     SignRequest:
       type: object
       description: Asks for a title's signed URL. Times are in seconds; zero takes the default.
@@ -1570,6 +1878,9 @@ components:
         window: {type: number, description: What the expiry is rounded up to. It is at most the `ttl` unless it is given.}
         preview: {type: boolean, description: 'Lets the URL play the title under embargo, and its staged revision. It takes the admin token.'}
         max_height: {type: integer, description: Keeps larger pictures from it.}
+        min_height: {type: integer, description: 'Has its viewer admitted to a ladder that reaches so many lines, or the title''s top rung, or else refused.'}
+        priority: {type: string, enum: [normal, low], description: Low has its viewer give up quality and admission before others.}
+        subject: {type: string, description: 'Ties it to an account, by up to 128 bytes of text. Whoever has the URL can read that.'}
     Signed:
       type: object
       description: The path of a master playlist, good at every node.
@@ -1615,6 +1926,12 @@ components:
         requests: {type: array, items: {$ref: '#/components/schemas/Entry'}, description: Oldest first.}
         findings: {type: array, items: {$ref: '#/components/schemas/Finding'}, description: Oldest first.}
         gaps: {type: array, items: {type: string}, description: Why requests may be missing.}
+    Subjects:
+      type: object
+      description: Names accounts, each as in a SignRequest.
+      required: [subjects]
+      properties:
+        subjects: {type: array, items: {type: string}}
     Taken:
       type: object
       description: Says what a new revision has of its source.
@@ -1626,7 +1943,7 @@ components:
         notes: {type: array, items: {type: string}, description: 'Such as which streams were left out, and why.'}
     Title:
       type: object
-      description: One revision of an entry of the catalogue. Listings leave out the fields from `source` onward.
+      description: One revision of an entry of the catalogue. Listings leave out the fields from `source` onward, or with `usage` those from `encoder` onward.
       required: [id, revision, name, duration, popularity, segments, segment_duration, state]
       properties:
         id: {type: string}
@@ -1636,13 +1953,14 @@ components:
         popularity: {type: number}
         segments: {type: integer, description: In each rendition.}
         segment_duration: {type: number, description: 'That of every segment but the last and those beside a cue, in seconds.'}
-        state: {type: string, enum: [available, withdrawn, embargoed, expired]}
+        state: {type: string, enum: [available, withdrawn, embargoed, expired, deleted]}
         available_from: {type: string, format: date-time}
         available_until: {type: string, format: date-time}
         protected: {type: boolean, description: It plays only encrypted.}
         staged: {type: boolean, description: Only a preview plays this revision.}
         live_revision: {type: integer, description: The one that viewers get while another is staged.}
         source: {type: string, description: Without password or query.}
+        locations: {type: array, items: {type: string}, description: 'Lists every place at which that file is known, with `source` first. Any one of them will do.'}
         source_digested: {type: boolean, description: 'Says that the source has been read through, so that a touch or a move costs nothing.'}
         layout: {type: string, description: What its import was told of the source's audio channels.}
         profile: {type: string}
@@ -1650,6 +1968,8 @@ components:
         end: {type: number, description: The second of the master at which the title ends.}
         loudness: {type: number, description: 'The target in LUFS, such as -23.'}
         cues: {type: array, items: {type: number}, description: 'Seconds of the master, for advertisements; an empty list removes them.'}
+        tracks_removed: {type: boolean, description: It lacks some that its source has.}
+        usage: {allOf: [{$ref: '#/components/schemas/Usage'}], description: Only if it is asked for.}
         encoder: {type: string}
         tracks: {type: array, items: {$ref: '#/components/schemas/Track'}}
         keys: {type: array, items: {$ref: '#/components/schemas/KeyInUse'}}
@@ -1659,6 +1979,7 @@ components:
         saved_segments: {type: integer}
         saved_bytes: {type: integer, format: int64, description: Of one copy.}
         health: {$ref: '#/components/schemas/Health'}
+        prepared: {type: array, items: {$ref: '#/components/schemas/PreparedLadder'}, description: Has the ladders that idle slots make. `saved` and its totals leave their segments out.}
     TitleChange:
       type: object
       description: Adds or changes one title. A field that is left out keeps its value.
@@ -1668,6 +1989,9 @@ components:
         source: {type: string, description: 'An absolute path that every node can read, or an http, https or s3 URL. For a token for titles, it must lie below a --source-prefix.'}
         layout: {type: string, description: 'Of the source''s audio channels, such as "5.1 stereo"; it needs `source`.'}
         profile: {type: string, description: 'The name of its ladder, or "standard"; it needs `source`.'}
+        copy_of: {type: string, description: 'A title with the same film, whose restrictions this one is not meant to share.'}
+        take: {type: array, items: {type: string}, description: 'The codes of the new tracks that go in, if a refusal has asked about them; it needs `source`.'}
+        leave: {type: array, items: {type: string}, description: The codes of those that stay out.}
         start: {type: number, description: 'Seconds of the master to skip; in a change, this and the next two need a source, and 0 removes each.'}
         end: {type: number, description: The second of the master at which the title ends.}
         loudness: {type: number, description: 'The target in LUFS, such as -23.'}
@@ -1687,6 +2011,8 @@ components:
       required: [titles, next]
       properties:
         titles: {type: array, items: {$ref: '#/components/schemas/Title'}}
+        disk_bytes: {type: integer, format: int64, description: What all titles take of the disks. It comes with `sort=disk`.}
+        unreached: {type: array, items: {type: string}, description: Lists the nodes whose plays the `usage` lacks.}
         next: {type: string, description: The value of "after" for the next page; empty on the last.}
     Token:
       type: object
@@ -1732,12 +2058,21 @@ components:
         affected: {type: array, items: {$ref: '#/components/schemas/Track'}, description: 'The tracks that were added, labelled or removed.'}
         tracks: {type: array, items: {$ref: '#/components/schemas/Track'}, description: All that the title has now.}
         notes: {type: array, items: {type: string}}
+    Traffic:
+      type: object
+      description: What the members have sent to viewers and CDNs, and read from sources.
+      required: [now, hours]
+      properties:
+        now: {allOf: [{$ref: '#/components/schemas/Period'}], description: The last minute.}
+        hours: {type: array, items: {$ref: '#/components/schemas/Period'}, description: Oldest first; the last is under way.}
+        unreached: {type: array, items: {type: string}, description: Lists the nodes whose counts are missing.}
     TroubledViewer:
       type: object
       description: Counts what went wrong for one viewer.
       required: [viewer, title, last, late, stalls, refusals]
       properties:
-        viewer: {type: string, description: 'Its ticket''s id, or else its CMCD session id, or else its address.'}
+        viewer: {type: string, description: 'Its ticket''s id, or else its CMCD session id, its subject or its address.'}
+        subject: {type: string}
         title: {type: string}
         last: {type: string, format: date-time}
         late: {type: integer}
@@ -1750,18 +2085,21 @@ components:
       properties:
         viewers: {type: array, items: {$ref: '#/components/schemas/TroubledViewer'}}
         gaps: {type: array, items: {type: string}, description: Why some may be missing.}
-    TrustLoan:
-      type: object
-      description: Names the authorities that other members still run under.
-      required: [authorities]
-      properties:
-        authorities: {type: array, items: {type: string}}
     Unconfirmed:
       type: object
       description: Part of the answer to a takedown or a revocation.
       properties:
-        unconfirmed: {type: array, items: {type: string}, description: 'Lists, during an upgrade, the nodes of the last release that have not said that they have the change. One that is cut off goes on without it. Only a rotation of the admin token has this: other changes then get 503.'}
         unsettled: {type: string, description: 'Says why a rotation of the admin token must be repeated, with the new token, before it is final.'}
+    Usage:
+      type: object
+      description: What a title takes, and when it was last wanted.
+      required: [saved_share, disk_bytes, archive_bytes]
+      properties:
+        saved_share: {type: number, description: 'Of this revision''s segments, from 0 to 1.'}
+        disk_bytes: {type: integer, format: int64, description: 'Of both copies, in all revisions.'}
+        archive_bytes: {type: integer, format: int64, description: The same for the archive.}
+        pruned_segments: {type: integer, description: 'Have only their hashes, in all revisions.'}
+        last_played: {type: string, format: date-time, description: When a node last sent video of it. A CDN's hits don't count.}
     Webhook:
       type: object
       description: An address that is told of changes to titles.
@@ -1800,3 +2138,18 @@ components:
       required: [workers]
       properties:
         workers: {type: array, items: {$ref: '#/components/schemas/Worker'}}
+    Zones:
+      type: object
+      description: Says how a cluster would fare if it lost a zone now.
+      required: [names, survives_loss_of_any, segments_in_one_zone]
+      properties:
+        names: {type: array, items: {type: string}}
+        survives_loss_of_any: {type: boolean, description: 'Says that the loss of any one zone would leave a majority, and a copy of every segment.'}
+        risk: {type: string, description: Says why not. It is also empty while the nodes have yet to count `segments_in_one_zone`.}
+        segments_in_one_zone: {type: integer, format: int64, description: 'Counts the segments whose two copies share a zone, as of the nodes'' last surveys.'}
+    ZonesRequest:
+      type: object
+      description: Puts hosts in zones.
+      required: [hosts]
+      properties:
+        hosts: {type: object, additionalProperties: {type: string}, description: Has the zone of each host that is to change. An empty name takes its zone away.}

@@ -17,7 +17,7 @@ The secret stays in the operator's file. A machine's file has a certificate for 
 | Who opens a backup? | The operator's file lends its key for one restore. Nodes only seal. | One key in every machine's file. A removed machine could have read the signing keys in any later backup. |
 | How does a running cluster change its authority? | The ledger lists both for a while. A file names only its own. | Listing the old one in the new files. A node on an empty folder would have trusted a leaked secret again. |
 
-Cross-signing and the two-step rotation are gone, and a rotation takes one rolling restart.
+Cross-signing and the two-step rotation went, and a rotation took one rolling restart. They [came back later](secret-rotation.md#the-third-design-only-files-say-whom-to-trust).
 
 ## What stays, and why
 - A node still starts from the operator's file. Scripts that follow 0.4's manual do that, and a plain `wick up` has only one machine.

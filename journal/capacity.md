@@ -3,7 +3,7 @@
 ## Problem
 The published figures came from the stand-in encoder, and from viewers who hold 30 s and start on a segment's boundary. Real sources cost more, and real players fetch minutes ahead. There was no one command that said how many such viewers some cores carry.
 
-A count of viewers means little alone, since any cluster carries more at 360p. So `test/capacity` counts them only at *floors of quality*: nobody refused, no start or seek over 3 s, stalls under 0.1%, 70% of the wanted bitrate, and no dropped frames. It does not score the picture; `test/realvideo` does.
+A count of viewers means little alone, since any cluster carries more at 360p. So `bench/capacity` counts them only at *floors of quality*: nobody refused, no start or seek over 3 s, stalls under 0.1%, 70% of the wanted bitrate, and no dropped frames. It does not score the picture; `bench/realvideo` does.
 
 ## Choices
 | question | choice | why |

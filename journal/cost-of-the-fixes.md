@@ -2,7 +2,7 @@
 
 Each bug's file gives its own cost. This is their sum, where it could be timed.
 
-Release 0.3 and commit abfb8fa ran in turn, three times each, on an idle machine of 32 cores. The run was `peak --scale 0.1 --fold 0 --viewers 0 --load 0.8 --ramp 10s --duration 20s --seed 1` of `test/benchmarks`: 20 emulated nodes at 80% load, with only about 37 cold starts.
+Release 0.3 and commit abfb8fa ran in turn, three times each, on an idle machine of 32 cores. The run was `peak --scale 0.1 --fold 0 --viewers 0 --load 0.8 --ramp 10s --duration 20s --seed 1` of `bench/benchmarks`: 20 emulated nodes at 80% load, with only about 37 cold starts.
 
 | | 0.3 | with the fixes |
 |---|---|---|
@@ -33,7 +33,7 @@ Nobody was refused or stalled. The fixes cost about 8% of CPU, which was not tra
 Commit c0aef7c0, timed in the same way, had a cold p50 of 251 to 254 ms against 250 to 254, and took 190 to 193 s of CPU against 180 to 193.
 
 ### Real video
-Each trial was `capacity --ramp 45s --duration 55s --seed 2 --trials 1` of `test/capacity`, on 24 of 32 cores, with the builds in turn. `--viewers 13.85` gives 31.6 viewers, and `--viewers 12.5` gives 27.8. A trial passes at 70% of the bitrate.
+Each trial was `capacity --ramp 45s --duration 55s --seed 2 --trials 1` of `bench/capacity`, on 24 of 32 cores, with the builds in turn. `--viewers 13.85` gives 31.6 viewers, and `--viewers 12.5` gives 27.8. A trial passes at 70% of the bitrate.
 
 | viewers | build | bitrate in each trial | |
 |---|---|---|---|

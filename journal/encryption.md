@@ -38,6 +38,29 @@ That copies the value to every disk and backup, so it is stored encrypted under 
 
 The tag of the keys is a suffix of the track's folder. The shipped cache asks a node about a playlist in the same folder before each hit, so it needed no change to drop clear URLs.
 
+## A key for UHD
+Studios allow 2160p only on devices with hardware decryption, which a licence can enforce only if those rungs have their own key.
+
+| who gets a fourth key from a key server | |
+|---|---|
+| titles that have a rung above 1080p | Keys belong to all of a title's revisions, and an import gets them before it has planned the ladder. A 2160p master that replaced a 1080p one would play under the HD key, or need new keys, which end every URL. |
+| **every title** | Chosen. It costs one unused key for most titles. Playlists name only the keys in use. |
+
+A set may lack the key, and its tag hashes only the keys that it has. So older sets keep their tags and bytes with no flag. The boundary is in pixels, as the key server is told, and not in lines: 2048×858 is HD and 2560×1070 is UHD.
+
+I had assumed that an upgrade needed no check, since `POST /catalog/protect` waits for its end. But `PATCH` of a title is let through for the sake of withdrawals, and takes keys too. An older node would then have served the same URL under the HD key.
+
+## A licence server for the page
+The page holds the admin token, and its policy lets it call only its own node.
+
+| option | |
+|---|---|
+| a field on the page | The policy would have to allow every site. |
+| the node passes requests on | It hides what a viewer's browser would meet, such as a missing CORS header, and has nodes call a new kind of server. |
+| **a setting, whose sites join the policy** | Chosen. An open page must be reloaded after a change, and says so. |
+
+The page does not repeat a refused licence request, since vendors count them. My first version reloaded a protected title four times a second: it took the keys' tag in a folder's name for another track.
+
 ## What players did
 | | ClearKey in Chromium |
 |---|---|

@@ -1,6 +1,6 @@
 # What release 0.1 measured
 
-These runs were made on release 0.1 (commit 8f390b0), or on commits shortly before it. The scheduler, admission, prewarm and the transport of segments have changed since, so they are not today's figures. [Performance](../docs/performance.md) has those, and [Testing under load](../docs/bench.md) defines the terms.
+These runs were made on release 0.1 (commit 8f390b0), or on commits shortly before it. The scheduler, admission, prewarm and the transport of segments have changed since, so they are not today's figures. [Performance](../docs/design/performance.md) has those, and [Testing under load](../docs/cluster/bench.md) defines the terms.
 
 ## On separate machines
 These runs are on separate 8-core AMD EPYC virtual machines, with the load generator on machines of its own. The network is a tunnel that runs on the machines' own cores. Speeds differ between machines and between hours, and each row is one run. Times are p50 / p99.
@@ -122,7 +122,7 @@ go test ./test/old -run '^$' -bench Age -benchtime 1x -timeout 60m    # add -rec
 
 ## Crowds and failures, on one machine
 
-Each command follows `go run ./test/benchmarks`, on a 32-core AMD EPYC virtual machine, and is one run with `--seed 1` unless it says otherwise. The fleet is 200 nodes × 10 slots, 40,000 titles and 25,000 viewers, at 80% offered load with prewarm on. Encodes burn 0.1% of the CPU and make 0.5% of the bytes, and a warm head of about 6,800 titles is folded onto one or two.
+Each command follows `go run ./bench/benchmarks`, on a 32-core AMD EPYC virtual machine, and is one run with `--seed 1` unless it says otherwise. The fleet is 200 nodes × 10 slots, 40,000 titles and 25,000 viewers, at 80% offered load with prewarm on. Encodes burn 0.1% of the CPU and make 0.5% of the bytes, and a warm head of about 6,800 titles is folded onto one or two.
 
 Unless a row says that it ran on the disk, it had `--fold 2 --data /dev/shm`, so that syncs cost nothing. That takes about 15 ms off a cold start's p50 and 30 ms off its p99. These rows are from commits between 8156b70 and 90904d2, except `kill-half`, `trend` and `idle`.
 

@@ -34,7 +34,7 @@ Refusing to found is not enough, since an operator may leave out the node that k
 | Who follows a recovery? | Whoever has committed no more than the recovered node had. | Only those who took part: an older copy of a folder could never return. Everyone: that is the fault. |
 | What is a released cluster called? | 0, which no founding draws. | A name that the leader gives it after an upgrade. An older copy of a folder must still be let in, so the new name would have to accept every unnamed node, and would keep none out. Two leaders that each gave one would split a sound cluster. |
 
-Two histories that were both founded by the first release therefore share a name. Only their entries [tell them apart](bugs/a-brief-split-was-overwritten.md).
+Two histories that were both founded by the first release therefore share a name. Only their entries [tell them apart](bugs/recovery/a-brief-split-was-overwritten.md).
 
 An empty node takes the history of whoever speaks to it. It would be lost to the cluster if a node that was left out spoke first, so it changes sides freely until it holds an entry.
 

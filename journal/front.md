@@ -18,7 +18,7 @@ nodes, so admission counted one refused viewer three times.
 HAProxy does not retry a session that it ended itself, so the configuration passes through HAProxy
 twice. The inner pass chooses a node, and the outer one sends again whatever got no answer. The
 cache sits between them, and is skipped while it is down. A node that answers that it is unready
-[keeps its sessions](bugs/a-slow-viewers-reply-was-cut-short.md), and itself hangs up on those that it holds.
+[keeps its sessions](bugs/viewers/a-slow-viewers-reply-was-cut-short.md), and itself hangs up on those that it holds.
 
 Without a majority no node is ready, yet saved segments can be served. A second list of the same
 nodes takes the traffic then. A request that moves there has waited 1.3 s already, and a node would

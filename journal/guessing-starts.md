@@ -1,7 +1,7 @@
 # Beginning a viewer's segments before it asks
 
 ## The problem
-A start was timed to the last byte of one segment, by a client with no round trips. `test/realvideo --trace` showed what unmodified players wait for in Chromium, at 40 ms and 25 Mbit/s. These are milliseconds from the first request, in one run each on four nodes of eight slots, on a busy machine.
+A start was timed to the last byte of one segment, by a client with no round trips. `bench/realvideo --trace` showed what unmodified players wait for in Chromium, at 40 ms and 25 Mbit/s. These are milliseconds from the first request, in one run each on four nodes of eight slots, on a busy machine.
 
 | | first rung | asks for its first segment | then asks for |
 |---|---|---|---|
@@ -32,7 +32,7 @@ These are seconds to the first picture from the beginning of a 1080p title, as m
 | dash.js | 0.70 / 0.43 | 0.46 / 0.44 |
 | Shaka | 1.75 / 0.90 | 1.64 / 0.99 |
 
-After a late resume hls.js no longer stalled, in two runs. dash.js did not in one, and stalled for 0.8 s in another on an overloaded machine. [The performance page](../docs/performance.md) has later figures.
+After a late resume hls.js no longer stalled, in two runs. dash.js did not in one, and stalled for 0.8 s in another on an overloaded machine. [Version 9](version-9-figures.md#cold-starts) has later figures.
 
 A resume with no `?t=` gains nothing for its first picture, since no request before the segment's tells the position.
 

@@ -13,7 +13,7 @@ At 125,000 viewers [the coordinator was full](saturated-leader.md), and its prof
 A worker says in its reports that it takes extensions, and an origin says of each request whether it can do without an answer. So older nodes work beside newer ones, with a job for each segment. The cost in trust is that a worker that has runs may claim a segment for which the queue has no job.
 
 ## The result
-`test/leader` ran the old code (c9abec6, with the new benchmark) and the new (da07191) in turn on a 32-core machine, with 125,000 viewers and windows of 8 s. The host withheld 65 to 174 CPU seconds from each of the first three runs.
+`bench/leader` ran the old code (c9abec6, with the new benchmark) and the new (da07191) in turn on a 32-core machine, with 125,000 viewers and windows of 8 s. The host withheld 65 to 174 CPU seconds from each of the first three runs.
 
 | run | the leader's cores | its queue is busy | new viewers refused | 503s | cold p99 |
 |---|---|---|---|---|---|
@@ -24,7 +24,7 @@ A worker says in its reports that it takes extensions, and an origin says of eac
 | old | 4.8 | 82% | 19% | none | 1.6 s |
 | new | 2.5 | 35% | none | none | 0.94 s |
 
-[Performance](../docs/performance.md) has the runs with faults. The benchmark now steers its viewers and copies the log to 64 members, so earlier figures don't compare.
+[Performance](../docs/design/performance.md) has the runs with faults. The benchmark now steers its viewers and copies the log to 64 members, so earlier figures don't compare.
 
 ## Each step
 The steps were not timed alone on a quiet machine. These are single runs at 125,000 viewers, most of them on a machine that others kept busy, so they show only large changes.

@@ -1,8 +1,8 @@
 # Figures of releases 0.1 to 0.3
 
-These were the performance page's last figures for those releases. Consensus, admission and the encoder have changed since. [Performance](../docs/performance.md) has today's.
+These were the performance page's last figures for those releases. Consensus, admission and the encoder have changed since. [Performance](../docs/design/performance.md) has today's.
 
-Runs were on AMD EPYC virtual machines, with 32 cores unless stated, and shared them with the load generator. Times are p50 / p99, and **bold** marks a missed goal or a broken promise. A scenario such as `peak` is run by `go run ./test/benchmarks peak`. Its encodes hold their slots for their full time, but use 0.1% of the CPU and make 0.5% of the bytes. The *fleet* is 200 nodes of 10 slots with 40,000 titles.
+Runs were on AMD EPYC virtual machines, with 32 cores unless stated, and shared them with the load generator. Times are p50 / p99, and **bold** marks a missed goal or a broken promise. A scenario such as `peak` is run by `go run ./bench/benchmarks peak`. Its encodes hold their slots for their full time, but use 0.1% of the CPU and make 0.5% of the bytes. The *fleet* is 200 nodes of 10 slots with 40,000 titles.
 
 ## Floods, on 0.3
 Twelve viewers use half of 3 emulated nodes of 4 slots. Then more come within a second, each to a title whose first 10 segments are saved. This is one run each on a busy machine, of `flood --slots 4 --flood N --burn 0.001 --bytes-scale 0.005`. No admitted start was late.
@@ -38,8 +38,8 @@ Nobody was refused or stalled. The machine has little to spare: in the first run
 
 ```sh
 wick init m1 … m25 --public
-go run ./test/benchmarks real --cluster wick.cluster --host m1 --viewer-hosts v1,…,v20 --seed 211 --start-at UNIX --keep runs  # on all 45
-go run ./test/benchmarks report real runs/*.rec
+go run ./bench/benchmarks real --cluster wick.cluster --host m1 --viewer-hosts v1,…,v20 --seed 211 --start-at UNIX --keep runs  # on all 45
+go run ./bench/benchmarks report real runs/*.rec
 ```
 
 | | goal | 0.2 | 0.1 |
@@ -56,7 +56,7 @@ The tunnelled network was the limit of warm starts: in the same runs, 2.5 MB fro
 `planner --seed 1` runs the real planner on a simulated clock with ideal slots, until the fleet's peak would offer 80%. Meanwhile it learns from a tenth of that audience. Standard viewers need 3.15 hours of every slot and 54 TB, which is 0.42 and 0.44 of what 0.1's order needed, against a goal of 0.65. Other skews, mixes and a wrong popularity column give 0.27 to 0.60. `--session 40m` gives **0.89 and 0.93**, because such viewers want all of a title alike. On a running, emulated cluster, `openings --scale 0.1` warms every title's opening in 197 s, against a goal of 4 minutes.
 
 ## The picture, on 0.3
-`go run ./test/realvideo --wick OLD --wick NEW --cases picture --vmaf PROGRAM FILE` scores a title's first 8 s, frame by frame, at the rendition's own size. It also encodes those frames with x264 `medium`, in 4 s segments at five qualities, to compare bits at the same mean score. Bits are by VMAF / SSIM, and for the five natural clips a geometric mean.
+`go run ./bench/realvideo --wick OLD --wick NEW --cases picture --vmaf PROGRAM FILE` scores a title's first 8 s, frame by frame, at the rendition's own size. It also encodes those frames with x264 `medium`, in 4 s segments at five qualities, to compare bits at the same mean score. Bits are by VMAF / SSIM, and for the five natural clips a geometric mean.
 
 Those clips were not used to choose the settings. They were scaled up to 1080p, and one has generated grain. The drawing and the text are generated.
 
@@ -73,7 +73,7 @@ Those clips were not used to choose the settings. They were scaled up to 1080p, 
 | a scrolling page, 480p | the same | 0.58 / 0.95 | 7.41 / 8.00 |
 | credits that scroll by ninths of a line, 480p | the same | **2.11 / 2.17** | 2.15 / 2.69 |
 
-`go run ./test/realvideo --pin --wick WICK --cases start,seek,watch FILE` timed both releases alternately, on one idle machine, with [two 1080p clips](#real-video-on-02). These are the medians of three runs, in seconds, with their range. Only the gain in CPU is clear of the noise. On a busy machine, drawings and text took **5 to 6% more CPU**, and credits started in **0.39 s** against 0.30.
+`go run ./bench/realvideo --pin --wick WICK --cases start,seek,watch FILE` timed both releases alternately, on one idle machine, with [two 1080p clips](#real-video-on-02). These are the medians of three runs, in seconds, with their range. Only the gain in CPU is clear of the noise. On a busy machine, drawings and text took **5 to 6% more CPU**, and credits started in **0.39 s** against 0.30.
 
 | | 0.3 | 0.2 |
 |---|---|---|
@@ -93,7 +93,7 @@ Three emulated nodes on three shared cores took 400,000 stand-in titles while vi
 | the coordinator's CPU for one more title | 0.1 s | 8.6 s |
 
 ## Real video, on 0.2
-Nothing is emulated here. `go run ./test/realvideo --pin --wick OLD --wick NEW --cases start,seek,watch,warm FILE` alternates two releases, on 4 nodes of 8 cores of one idle machine. The sources are 40 s loops of camera clips, in 1080p H.264 at 8 Mbit/s and 4K HDR HEVC at 25, with keyframes 10 s apart. A start is at 1080p with sound, and a seek lands 8 s past a keyframe, so decoding bounds it. Figures are medians of 3 or 5, in seconds. Those marked † are from an earlier commit of 0.2, 9ce39c8.
+Nothing is emulated here. `go run ./bench/realvideo --pin --wick OLD --wick NEW --cases start,seek,watch,warm FILE` alternates two releases, on 4 nodes of 8 cores of one idle machine. The sources are 40 s loops of camera clips, in 1080p H.264 at 8 Mbit/s and 4K HDR HEVC at 25, with keyframes 10 s apart. A start is at 1080p with sound, and a seek lands 8 s past a keyframe, so decoding bounds it. Figures are medians of 3 or 5, in seconds. Those marked † are from an earlier commit of 0.2, 9ce39c8.
 
 | | 0.2 | 0.1 | ratio | goal |
 |---|---|---|---|---|
@@ -136,8 +136,8 @@ wick takes 0.27 to **0.52** of the better one's time as it ships, against a goal
 The store is an HTTP server on loopback that delays each first byte and does not limit bandwidth. Figures are medians of 3 at 1080p. The ProRes start ran on 4 idle nodes of 8 slots, and the rest on a shared machine.
 
 ```sh
-go run ./test/realvideo --wick OLD --wick NEW --nodes 3 --slots 4 --from file,100ms --cases start film.mp4
-go run ./test/realvideo --wick OLD --wick NEW --nodes 3 --slots 4 --from 1ms --cases read film.mp4
+go run ./bench/realvideo --wick OLD --wick NEW --nodes 3 --slots 4 --from file,100ms --cases start film.mp4
+go run ./bench/realvideo --wick OLD --wick NEW --nodes 3 --slots 4 --from 1ms --cases read film.mp4
 go test ./test/sources -run '^$' -bench Import -benchtime 1x -timeout 1h -titles 40000 -nodes 8
 ```
 

@@ -33,3 +33,20 @@ Release 0.1 named no history, so two of its foundings could be joined after a po
 Instead a node of an unnamed history has its last committed entries compared after a roll call, as a leader already had them. That is 30 lines. One case has no answer: a folder of 0.3 or older whose entries the cluster has compacted looks like any old snapshot, and its ledger is replaced by the cluster's.
 
 The Raft simulation turned out to have run only unnamed histories. Three seeds in four now have a name.
+
+## Version 10: the floor moves
+By version 9 the program ran beside versions 4 to 8, and the one gate had become 43 tests of the version outside the ledger, in 32 files. Four known issues arose only in such clusters. Each release had added its own, since nothing forbade it.
+
+| option | why or why not |
+|---|---|
+| Keep them, and add version 10's | No release would ever delete one. |
+| Delete the old rules of the log too | A folder replays the end of its log by its own version's rules, so every release's data would no longer open. |
+| **Run only beside version 9, and work from no older ledger** | It took 240 lines out of the program, four of five rolling upgrades out of the tests, and all four known issues with them. |
+
+A snapshot or a recovery can bring an old ledger back at any time, so the wait is in every start. It needed only two places. A node gets no read lease from such a ledger, which stops viewers and tokens, and `Ledger.Encode` refuses all but a note of a boot, which stops everything else. A first thought was to let settings through as well, as before. But a lone upgraded node that is elected would then write a revocation that its old peers apply otherwise.
+
+A new ledger is at version 1, so a new cluster takes the same path, and so did four unit tests that had committed to an empty ledger.
+
+The gate changed sides. With one form for both versions, a new field is written unless `Command.isNew` names it. So a test walks every field that a command can hold, and requires that of each one that the last release lacks. A lint rule keeps the versions' names inside the ledger.
+
+The ledger is now flushed when its version rises and on a clean stop, so that fewer folders depend on old rules at all. A stop waits a second for that at most, or a disk that hangs would hold it up.

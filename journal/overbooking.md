@@ -12,7 +12,7 @@ Cells are stalls / viewers refused, in %, from `test/evening`. Players keep thei
 
 | rule | a CDN holds the openings, and nobody leaves (2 seeds) | one host of three is lost (6) | real video floods 24 slots (3) | its requests over 3 s |
 |---|---|---|---|---|
-| as before, but [buffers are known behind a CDN](bugs/openings-in-a-cdn-stalled-viewers-with-tickets.md) | 6.9 / 60 | 1.14 / 41 | 0.062 / 38 | 46% |
+| as before, but [buffers are known behind a CDN](bugs/viewers/openings-in-a-cdn-stalled-viewers-with-tickets.md) | 6.9 / 60 | 1.14 / 41 | 0.062 / 38 | 46% |
 | at most 100% until requests queue | 0.73 / 61 | 1.14 / 40 | 0.077 / 37 | 48% |
 | 95% until then, and 90% after a refusal | 0.016 / 69 | 0.18 / 43 | 0.001 / 44 | 25% |
 | 90% until then, and 80% after a refusal | 0 / 71 | 0.057 / 47 | 0.003 / 50 | 9% |
@@ -34,5 +34,5 @@ A bound of 115% or 105% of what would survive the largest host, after a refusal,
 | A CDN hides viewers who drop their tickets: 37% of stalls. | A bound of 80% gave 36%. They send one request for `master.m3u8`, as a crawler or a monitor does. To book a minute for each would let those keep every viewer out, so that was not built. |
 | The coordinator suddenly has a third of the CPU that it needs: 12% of stalls. | It already refuses 98 to 100% of newcomers, so those who stall were let in before. Calling the cluster full at a lasting lag of 0.1 s changed nothing. A coordinator that is as slow from the beginning lets in about 1,050 viewers, who stall for 0.013%. That rule cut them to 700. |
 | A crawler of unsaved segments costs 3.6% of a small, busy cluster's viewers their whole ladder. | Nothing of its own. These rules leave the figure as it was. |
-| Coordinators that are short of CPU fall in turn. | No fix. `test/leader` shows it with 14,000 viewers, if its three voters share one core with two busy loops. Two runs had three elections and one, and 20,302 and 6,354 replies of 503 to those watching. The one that was logged was an ousting, after a wait of 205 ms. Its first viewers bypass admission, and its load paused for up to 3 s, so this overstates plain use. In `TestLeadersThatAreSwampedAgainAndAgainDoNotFallInTurn`, 95 s bring 15 or 16 leaders. From reading, a term of over 4 s resets the count by which a storm is known. |
+| Coordinators that are short of CPU fall in turn. | No fix. `bench/leader` shows it with 14,000 viewers, if its three voters share one core with two busy loops. Two runs had three elections and one, and 20,302 and 6,354 replies of 503 to those watching. The one that was logged was an ousting, after a wait of 205 ms. Its first viewers bypass admission, and its load paused for up to 3 s, so this overstates plain use. In `TestLeadersThatAreSwampedAgainAndAgainDoNotFallInTurn`, 95 s bring 15 or 16 leaders. From reading, a term of over 4 s resets the count by which a storm is known. |
 | Probes add to a slow network. | No fix. If each connection takes 0.6 s, eight nodes open 49 where they need 7. |

@@ -32,7 +32,7 @@ Warming a whole title now decodes it twice, which adds about 25% at these prices
 The goals were at most 0.1% refused from empty on 220 nodes of 10 slots, and none refused with 75% of the bitrate on 200 nodes after twelve idle hours. The prices are what `wick estimate` measured for 1080p masters on a busy machine. These are single runs of the model at a twentieth of the size, with fewer viewers to make up for the shorter tail of titles. No real processes have run them.
 
 ```sh
-go run ./test/benchmarks real-prices --scale 0.05 --viewers 915 --seed 1 \
+go run ./bench/benchmarks real-prices --scale 0.05 --viewers 915 --seed 1 \
   --prices 360p=2.13,480p=2.15,720p=2.6,1080p=3.5,lite=1.23,audio=0.03,lead-in=0.7,scatter=0.2
 ```
 

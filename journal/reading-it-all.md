@@ -33,7 +33,7 @@ Wrong guesses:
 - A follower that waited for the scan while it was still being opened, on the scan's own thread, would have hung on a 20 MB file with its index at the end. It now keeps pace only once it is open.
 
 ## Titles of earlier releases that have no digest
-Nothing shows that their file is the one from which their saved segments were made. To encode all saved segments again kept viewers waiting for minutes, which was a known issue. To take the store's word was another. Now the file is read whole, and must reproduce 16 saved segments before any block is used. The rest are compared afterwards, and a difference takes the digest back.
+Nothing shows that their file is the one from which their saved segments were made. To encode all saved segments again kept viewers waiting for minutes, which was a known issue. To take the store's word was another. Now the file is read whole, and must reproduce 16 saved segments before any block is used. The rest are compared afterwards, and a difference takes the digest back. That left [a gap](bugs/sources/an-edit-beyond-the-sample.md), so all are compared first again.
 
 At first that audit ran only if the store showed a change, and it lived in one node's memory. So a hidden edit outside the sample was never found, and a restart dropped an audit. Now every such title owes one, in the ledger, until it has passed. It costs one encode of the cheapest saved rung of each saved segment, once.
 

@@ -2,7 +2,7 @@
 
 Any node must make any segment of a real file alone, with the same bytes, and the segments must
 join without a click or a lost picture. Figures are from ffmpeg 5.1.9 on a shared 32-core AMD EPYC
-virtual machine. The sources are described in `docs/real-video.md` at `8f390b0`.
+virtual machine. The sources are described in `docs/titles/real-video.md` at `8f390b0`.
 
 ## Rate control
 

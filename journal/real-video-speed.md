@@ -1,7 +1,7 @@
 # Real video: a cold start against single-machine transcoders
 
 The aim was half the time of go-vod and go-transcode on the same cores. The result, the sources and the
-method are in `docs/real-video.md` at `8f390b0`. Here are the steps, on the phone source at 1080p
+method are in `docs/titles/real-video.md` at `8f390b0`. Here are the steps, on the phone source at 1080p
 and 2 nodes of 4 slots unless stated. The machine was shared and its load changed, so compare figures only within
 a table or a sentence; those were taken in turns.
 

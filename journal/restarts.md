@@ -52,3 +52,6 @@ What is left: nobody answers while the old process closes its ledger and execute
 ## Traps
 - Linux keeps the parent-death signal per thread, and `exec` keeps only the calling thread's. The main goroutine is locked to the first thread so that a restarted node still dies with `wick up`. `TestFormAcrossMachinesAndReplaceOne` checks it.
 - In place means the same arguments and environment. A change of flags needs the supervisor.
+
+## Reading the packs
+A node read all its packs before it answered, up to 1 GiB. It now reads the newest 16 MiB, and the rest while it serves. Until then, whatever must know that a copy is absent waits: a read of an older packed copy, a small write, a removal and a survey. Video in files of its own waits for nothing. An index on the disk would spare the reading too, but would be a second format to keep true through power cuts, and was not built.

@@ -1,7 +1,7 @@
 # Runs of segments
 
 ## The problem
-An encoder that did not make the segment before must decode from the source's last keyframe. The queue preferred the last segment's worker only if that had room at that instant. In `test/leader`, with 12,000 viewers on nearly full workers and keyframes every 10 s, 44.5% of the segments that were no starts found a warm decoder. Each miss adds work, which causes more misses.
+An encoder that did not make the segment before must decode from the source's last keyframe. The queue preferred the last segment's worker only if that had room at that instant. In `bench/leader`, with 12,000 viewers on nearly full workers and keyframes every 10 s, 44.5% of the segments that were no starts found a warm decoder. Each miss adds work, which causes more misses.
 
 There were two more causes. After a start on two workers, the next segment went to the one that had made the *first* part. And a gate with one free slot prepared only the first part, so the second began later in a process of its own.
 

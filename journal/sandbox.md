@@ -25,4 +25,4 @@ Seccomp can't see a path or an address. So without Landlock an old program could
 | User notification, with a broker in the node that opens and connects for the program. | Chosen, and used only for the calls that Landlock leaves unchecked. Letting a checked call go on would be simpler, but a second thread could change its path meanwhile. |
 
 ## What remains
-The broker needs Linux 5.9, the process's only listener, and leave to read its child's memory. Without those, an old program runs as it did before.
+The broker needs Linux 5.9, the process's only listener, and leave to read its child's memory. Without those, an old program at first ran unconfined, as it had before. It is now not started: its titles' saved segments play on, and their health names `--replace --reencode`.

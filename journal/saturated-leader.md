@@ -1,7 +1,7 @@
 # A saturated leader
 
 ## The problem
-No benchmark could fill a real coordinator, since 1,000 whole nodes don't fit on one machine. `test/leader` keeps only the code that talks to it. Its voters run no repair, which would look for the segments' bytes. Only three vote, so the cost of sending the log to 64 members is missing. They serve no viewers, so a new leader has no titles in its cache, which a real one would.
+No benchmark could fill a real coordinator, since 1,000 whole nodes don't fit on one machine. `bench/leader` keeps only the code that talks to it. Its voters run no repair, which would look for the segments' bytes. Only three vote, so the cost of sending the log to 64 members is missing. They serve no viewers, so a new leader has no titles in its cache, which a real one would.
 
 At 125,000 viewers, commit aa92885 collapsed. Each cell has three runs on a quiet 32-core machine.
 

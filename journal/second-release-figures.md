@@ -1,14 +1,14 @@
 # What release 0.2's scheduler measured
 
-These runs were made on release 0.2 (commit 5efda83), or on commits shortly before it. [The inbox](inbox.md) and [fewer rules](fewer-rules.md) have replaced that scheduler, so they are not today's figures. [Performance](../docs/performance.md) has those, and says what is emulated. Times are p50 / p99, and **bold** marks a missed goal or a broken promise.
+These runs were made on release 0.2 (commit 5efda83), or on commits shortly before it. [The inbox](inbox.md) and [fewer rules](fewer-rules.md) have replaced that scheduler, so they are not today's figures. [Performance](../docs/design/performance.md) has those, and says what is emulated. Times are p50 / p99, and **bold** marks a missed goal or a broken promise.
 
 ## The first evening
 The fleet starts with nothing saved. The audience grows to 25,000 in 20 minutes and holds for 10, which offers about 150% of the slots. Half of the viewers adapt like hls.js, and half like Shaka. This is one emulated run of commit 98290f6, on fourteen 8-core machines.
 
 ```sh
 wick init m1 … m14 --nodes-per-host 15 --public --burn 0.001 --bytes-scale 0.005  # then cut the file to 200
-go run ./test/benchmarks long-evening --cluster wick.cluster --host m1 --seed 42 --start-at UNIX --keep runs  # on each
-go run ./test/benchmarks report long-evening runs/*.rec
+go run ./bench/benchmarks long-evening --cluster wick.cluster --host m1 --seed 42 --start-at UNIX --keep runs  # on each
+go run ./bench/benchmarks report long-evening runs/*.rec
 ```
 
 | | goal | measured |

@@ -2,7 +2,7 @@
 
 ## The questions
 1. **Does real video scale beyond one machine?** The capacity of real video was measured on 24 cores that share a page cache and a loopback, with 1080p H.264 alone. Unknown are the viewers that 128 cores carry when a tenth of the titles is 4K and a tenth ProRes, the cold starts at 80% of that, and whether every promise holds when a machine is lost. The smallest cluster for this is sixteen machines of 8 cores, and one for the viewers.
-2. **Do 64 members and 1,000 workers carry 125,000 viewers?** `test/leader` has only three real voters, and moves no bytes. On 32 cores, 200 nodes and 25,000 viewers already starve the load generator.
+2. **Do 64 members and 1,000 workers carry 125,000 viewers?** `bench/leader` has only three real voters, and moves no bytes. On 32 cores, 200 nodes and 25,000 viewers already starve the load generator.
 3. **Does the first evening hold on 200 nodes, and through the loss of 99?** It takes half an hour, and 32 cores are too few for it. Twelve machines of 8 cores should do.
 
 All figures below are single runs on virtual machines whose hosts were shared.
@@ -10,7 +10,7 @@ All figures below are single runs on virtual machines whose hosts were shared.
 ## Real video on 128 cores
 The 600 titles are links to four-minute loops of a few clips, with a tone for sound. Every machine had its own copy, in the page cache. Prewarm was off, and each trial began from a copy of the imported cluster. The import took 182 s, and 344 s the second time, when it ended with one machine working and fifteen idle.
 
-[Performance](../docs/performance.md#real-video-on-sixteen-machines) has the later runs. These are of commit 6687f80e.
+[The figures of version 9](version-9-figures.md#real-video-on-sixteen-machines) have the later runs. These are of commit 6687f80e.
 
 | viewers | bitrate | stalls | turned away |
 |---|---|---|---|
@@ -38,10 +38,10 @@ Ten machines ran 100 workers each. They had all joined 1.6 s after their start, 
 | 84,000 | 2.9 | 62% | 540 ms |
 | 118,000 | 3.1 | 93% | 550 to 810 ms |
 
-The queue is nearly three times as busy as in `test/leader`, although half of the starts were cold here and the cores are slower. The generators ran up to a second late, which is in those times. A premiere of 15,000 came during the elections, and that generator's share of it all missed. The coordinator that took over after a kill at 425 s kept office, also when half of the workers were killed, and turned some new viewers away.
+The queue is nearly three times as busy as in `bench/leader`, although half of the starts were cold here and the cores are slower. The generators ran up to a second late, which is in those times. A premiere of 15,000 came during the elections, and that generator's share of it all missed. The coordinator that took over after a kill at 425 s kept office, also when half of the workers were killed, and turned some new viewers away.
 
 ## The first evening
-[Performance](../docs/performance.md#25000-viewers) has the second run. The first squeezed the rise into 7 minutes, on ten machines of 8 cores, with earlier admission.
+[The figures of version 9](version-9-figures.md#25000-viewers) have the second run. The first squeezed the rise into 7 minutes, on ten machines of 8 cores, with earlier admission.
 
 | | first run | second run |
 |---|---|---|

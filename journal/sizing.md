@@ -1,6 +1,6 @@
 # The arithmetic of sizing
 
-[The manual](../docs/sizing.md) gives the results of these formulas, for 25,000 standard viewers of 40,000 titles on nodes of 10 slots.
+[The manual](../docs/cluster/sizing.md) gives the results of these formulas, for 25,000 standard viewers of 40,000 titles on nodes of 10 slots.
 
 ## A warm evening
 

@@ -12,7 +12,7 @@ Two plain groups (e2c7252) suited Shaka, and made hls.js worse. It keeps to one 
 
 hls.js sorts its variants by `HDCP-LEVEL` before all else, and takes the highest that fits. The attribute is true of every variant, but stating it for stereo alone puts all stereo above all surround. That leans on one player's sort, so `TestPlayersKeepToStereoUntilSurroundIsChosen` holds it. When no variant fits, hls.js may still fall to its lowest, which is 360p with 5.1.
 
-A protected title has the attribute too, though its licence may demand HDCP. The DRM module enforces that, whatever the playlist says, and wick does not know the licence's terms. Leaving the attribute out would bring back the two plain groups.
+A protected title once had the attribute too, though its licence may demand HDCP, and wick does not know the licence's terms. It now has none. To leave it out and do no more would bring back the two plain groups. So for a browser its stereo variants declare the peak of those with 5.1. hls.js takes two variants with equal attributes for one that has both groups, and stays in the first. That overstates stereo's peak by the difference between the two, which is why a clear title keeps the attribute, and other players get the exact peak.
 
 The usual cure is surround in AC-3, which hls.js takes for another family. I did not build that: Chromium can't decode it, so 5.1 would be lost there, or be a third track.
 

@@ -58,4 +58,4 @@ So FFmpeg reads CEA-608, SCC, MicroDVD and SubViewer. wick reads the rest, on `e
 - I first kept WebVTT's own tags for ruby. hls.js and dash.js showed them rightly, but Shaka ran the reading into its word, as ffmpeg does. Brackets are right in all four.
 - Captions in MPEG-PS came out scrambled, since it gives no time for a picture that others refer to.
 - I took MP4's times on trust. In a trimmed file, libavformat moved the cut to the end of a cue, and every later cue came 5 s early.
-- Shaka reads an escaped `<` as a tag when it draws with the browser's own captions. [No spelling avoids that](bugs/shaka-drops-a-less-than-sign.md).
+- Shaka reads an escaped `<` as a tag when it draws with the browser's own captions. [No spelling avoids that](bugs/subtitles/shaka-drops-a-less-than-sign.md).

@@ -42,6 +42,18 @@ The unit tests of demand, copies and repair held real deadlines only because the
 
 Two tests of repair that hang a disk were converted and put back. Simulated time stands still while a goroutine waits for a mutex, and one of them hung for ever in the third of 20 runs. The tests of `peer`, `bench`, `source` and the encoders' processes still use the real clock.
 
+## A host that withholds its cores
+A run on a shared host failed four of 569 jobs, each while 25 to 33% of its cores' time was stolen. On a like machine under a steady full load, the stolen share swung between 9 and 46% within a minute, so at worst about 15 of 32 cores were real. On a calm host it grew with the load: 0% for 8 spinning threads, 6% for 32, and 13% for 16 beside 16 that sleep and wake.
+
+| option | verdict |
+|---|---|
+| Repeat a job that failed while the machine stalled. | No. Two in five of the failures that CI has found were real bugs. |
+| Start unit tests first, and fewer clusters at once while time is stolen. | Built, and [replaced](busy-hosts.md). A fixed floor of half the cores came first, and made a run on eight cores take twice as long. The next floor was what the remaining jobs needed to end in time. |
+| Four cores for the tests of the promises. | Built. On two they were 45% busy, and three of them failed in one run with 26 to 34% stolen. |
+| Imitate the theft, with `-steal`. | Built. It made `TestOperator` fail four times of four: the cluster's guess had saved the first segment before a slow browser asked for it, so the start was rightly warm. |
+
+Neither of the two changes to the schedule was measured alone, since the host's load can't be repeated. `TestListedCapsBindOnlyAPlayerThatIsToldOne` passed four times under `-steal 0.35`, and its failure is unexplained. [Later work](busy-hosts.md) found causes that many tests share.
+
 ## Wrong guesses
 - **Eight cores would do for real viewers in `test/encoders`,** since a comment said that they take five. One test then failed five runs of seven. Release 0.4 passed on the same eight cores, which looked like a regression of the product. But 0.4's test had quietly switched to stand-in viewers there. On 16 cores both pass with the same encode times, and the threshold is 12 again.
 - **A page's two subtests could share four cores.** `TestOperator` failed once that way, when Chromium's own player never finished a seek. It passed 8 of 8 with four cores to itself. The cause was not found.

@@ -5,8 +5,8 @@ The fleet starts with nothing saved. The audience grows to 25,000 in 20 minutes 
 
 ```sh
 wick init m1 … m14 --nodes-per-host 15 --public --burn 0.001 --bytes-scale 0.005  # then cut the file to 200
-go run ./test/benchmarks long-evening --cluster wick.cluster --host m1 --seed 43 --start-at UNIX --keep runs  # on each
-go run ./test/benchmarks report long-evening runs/*.rec
+go run ./bench/benchmarks long-evening --cluster wick.cluster --host m1 --seed 43 --start-at UNIX --keep runs  # on each
+go run ./bench/benchmarks report long-evening runs/*.rec
 ```
 
 | | goal | measured |

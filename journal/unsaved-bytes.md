@@ -21,6 +21,8 @@ But a segment can be made again, and its name is a hash of all that makes its by
 A local encode ranks behind all leased work for viewers, so it takes only idle slots. On full disks or without a commit, nearly all are.
 
 ## Under the current epoch
+This rule has since [given way to the read lease](doing-without-commits.md).
+
 A node behind a partition must not go on serving on its own. It can't tell that from its own bad link, except in one case: if the last view had no node to spare, no election can succeed without this node, short of a dead one's return. So at first a node served unsaved bytes while it heard its coordinator, or while it was needed, and never for more than 6.5 s after a majority was last confirmed. Any other refuses after 2.5 s, as before. The read lease and takedowns are checked as for every reply.
 
 A coordinator that is cut off after [a storm of elections](elections.md#a-storm-of-elections) is still heard for 5 s. Commit 83e0a51f closed that gap, by asking for a majority's confirmation within 1 s. It was reverted when `TestCommitsRecoverAfterEveryTimeout` failed: with every disk frozen, a start was neither served nor refused for 3.1 s, until 6.5 s after the freeze. An origin could not tell a majority that is out of reach from one that can't write.

@@ -5,8 +5,8 @@ package main
 import (
 	"golang.org/x/sys/unix"
 
-	"github.com/wick-cluster/wick/internal/encode/engine"
 	"github.com/wick-cluster/wick/internal/encode/sandbox"
+	"github.com/wick-cluster/wick/internal/engine"
 )
 
 // confine bounds the process's memory, forbids a core dump, and enters the sandbox.

@@ -11,13 +11,16 @@ import (
 	"fmt"
 	"os"
 
-	"github.com/wick-cluster/wick/internal/encode/engine"
+	"github.com/wick-cluster/wick/internal/encode/sandbox"
 	"github.com/wick-cluster/wick/internal/encode/wire"
+	"github.com/wick-cluster/wick/internal/engine"
+	"github.com/wick-cluster/wick/internal/media"
 )
 
 const usage = `wick starts wick-encoder by itself. By hand, it has these commands:
 
   wick-encoder build       print the name of the build that plans new titles
+  wick-encoder forms       say which prepared ladders it makes
   wick-encoder keep DIR    copy this program and its libraries to DIR, before an upgrade`
 
 func main() {
@@ -40,6 +43,8 @@ func run(args []string) error {
 			fmt.Println(build)
 		}
 		return err
+	case len(args) == 1 && args[0] == "forms":
+		return printForms()
 	case len(args) == 2 && args[0] == "keep":
 		return keep(args[1])
 	}
@@ -53,4 +58,19 @@ func newest() (string, error) {
 		return "", err
 	}
 	return builds[len(builds)-1], nil
+}
+
+// printForms tests them in the sandbox, outside which SVT-AV1 would take real-time priority if it ran as root.
+func printForms() error {
+	if err := sandbox.Enter(); err != nil {
+		return err
+	}
+	for _, form := range media.PreparedForms {
+		if err := engine.TestForm(form); err != nil {
+			fmt.Printf("%s: no, since %v\n", form, err)
+		} else {
+			fmt.Printf("%s: yes\n", form)
+		}
+	}
+	return nil
 }

@@ -1,85 +1,9 @@
 // Command wick runs and operates a just-in-time transcoding cluster.
 package main
 
-import (
-	"context"
-	"fmt"
-	"os"
-	"os/signal"
-	"syscall"
+import "github.com/wick-cluster/wick/internal/cli"
 
-	"github.com/spf13/cobra"
-)
+// version is set by the linker in a release build.
+var version string
 
-func main() {
-	ctx, stop := signal.NotifyContext(context.Background(), stopSignals...)
-	err := rootCommand().ExecuteContext(ctx)
-	stop()
-	if err != nil {
-		fmt.Fprintln(os.Stderr, "wick:", err)
-		os.Exit(1)
-	}
-}
-
-func rootCommand() *cobra.Command {
-	root := &cobra.Command{
-		Use:   "wick",
-		Short: "A cluster that transcodes video just in time",
-		Long: `wick serves any title as HLS at once, and transcodes its segments as viewers ask for them.
-
-Start with "wick up". Every flag can also come from the environment: --bytes-scale
-from WICK_BYTES_SCALE, --token from WICK_TOKEN, and so on. A flag that can be repeated
-takes one value from each line of its variable.`,
-		Version:           describeVersion(),
-		SilenceErrors:     true,
-		SilenceUsage:      true,
-		PersistentPreRunE: func(cmd *cobra.Command, _ []string) error { return flagsFromEnvironment(cmd.Flags()) },
-	}
-	root.SetFlagErrorFunc(pointToHelp)
-	section := func(title string, commands ...*cobra.Command) {
-		root.AddGroup(&cobra.Group{ID: title, Title: title + ":"})
-		for _, cmd := range commands {
-			cmd.GroupID = title
-		}
-		root.AddCommand(commands...)
-	}
-	cobra.EnableCommandSorting = false
-	section("Run", upCommand(), initCommand(), foundCommand(), joinCommand(), nodeCommand(), workCommand(), encodeChildCommand(), inheritsCommand())
-	section("Serve titles", catalogCommand(), profileCommand(), warmCommand(), prewarmCommand(), signCommand(), keysCommand(), webhookCommand())
-	section("Operate", statusCommand(), storyCommand(), drainCommand(), removeCommand(), restartCommand(), leaseCommand(), ledgerCommand(), recoverCommand(), tokenCommand(), secretCommand())
-	section("Measure", estimateCommand(), benchCommand(), checkCommand())
-	root.AddCommand(versionCommand())
-	explainArgs(root)
-	explainSlowTakedowns(root)
-	return root
-}
-
-func pointToHelp(cmd *cobra.Command, err error) error {
-	if err == nil {
-		return nil
-	}
-	return fmt.Errorf("%w (see %s --help)", err, cmd.CommandPath())
-}
-
-// explainArgs has every command below parent point to its help when its arguments are wrong.
-func explainArgs(parent *cobra.Command) {
-	for _, cmd := range parent.Commands() {
-		if check := cmd.Args; check != nil {
-			cmd.Args = func(cmd *cobra.Command, args []string) error { return pointToHelp(cmd, check(cmd, args)) }
-		}
-		explainArgs(cmd)
-	}
-}
-
-// group is a command that only holds others. Cobra would answer a mistyped one with help and exit status 0.
-func group(name, short string, commands ...*cobra.Command) *cobra.Command {
-	cmd := &cobra.Command{
-		Use: name, Short: short, Args: cobra.NoArgs,
-		RunE: func(cmd *cobra.Command, _ []string) error { return cmd.Help() },
-	}
-	cmd.AddCommand(commands...)
-	return cmd
-}
-
-// surviveClosedPipes keeps a long-running command alive when whoever read its output has gone.
-func surviveClosedPipes() { signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE) }
+func main() { cli.Main(version) }

@@ -1,4 +1,4 @@
-# docs/kubernetes.md has the steps. NAME below is the name of the Helm release.
+# docs/start/kubernetes.md has the steps. NAME below is the name of the Helm release.
 
 image:
   # Where you have pushed the release's image. It is required.
@@ -36,6 +36,10 @@ members:
     class: ""
   # No two members share a value of this label, since a segment's two copies must not fail together.
   topologyKey: kubernetes.io/hostname
+  # Spreads the members evenly over the values of this label, such as topology.kubernetes.io/zone, and keeps the
+  # Service's traffic in its zone. Then tell wick where they have landed: see docs/cluster/zones.md.
+  # It is off because a member could not be scheduled where the machines lack the label. See journal/zones.md.
+  zoneKey: ""
   nodeSelector: {}
   tolerations: []
   podAnnotations: {}

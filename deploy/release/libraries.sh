@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Compiles the static libraries of wick-encoder for one processor, and installs them under PREFIX.
 #
-# x264 and the audio codecs compute in floating point, so another compiler or other flags may change
+# x264, SVT-AV1 and the audio codecs compute in floating point, so another compiler or other flags may change
 # a segment's bytes. These are Debian 12's compiler and flags. After any change, run
 # "go test -tags install,manual ./test/install", which checks the bytes of every released recipe.
 #
@@ -79,6 +79,17 @@ build_x264() {
 	make install
 }
 
+# The encoder of prepared AV1
+build_svt-av1() {
+	# Unless they are hidden, its pointers to functions each take a place in the table of addresses, and on arm64 that
+	# outgrows what the C library can reach.
+	sed -i 's/define RTCD_EXTERN extern/& __attribute__((visibility("hidden")))/' Source/Lib/*/Codec/*_rtcd.h
+	cmake -B out -DCMAKE_SYSTEM_NAME=Linux -DCMAKE_SYSTEM_PROCESSOR="$processor" -DCMAKE_BUILD_TYPE=Release \
+		-DCMAKE_CXX_COMPILER="$triplet-g++" -DCMAKE_INSTALL_PREFIX="$prefix" -DCMAKE_INSTALL_LIBDIR=lib -DENABLE_NASM=ON \
+		-DBUILD_SHARED_LIBS=OFF -DBUILD_APPS=OFF -DBUILD_DEC=OFF -DREPRODUCIBLE_BUILDS=ON
+	make -C out install
+}
+
 # All of FFmpeg's own codecs, demuxers and filters are kept, so that no list here can fall behind the encoder.
 # It reads from memory, so it needs no protocols. A static program can't load iconv's tables.
 build_ffmpeg() {
@@ -90,12 +101,12 @@ build_ffmpeg() {
 	make install-libs install-headers
 }
 
-for name in zlib bzip2 xz-utils dav1d libvpx openjpeg2 x264 ffmpeg; do
+for name in zlib bzip2 xz-utils dav1d libvpx openjpeg2 x264 svt-av1 ffmpeg; do
 	dsc=$(grep -oE "${name}_.*" "$pins")
 	dpkg-source --no-check --no-copy --extract "$sources/$dsc" "$work/$name" # sources.sh has checked it
 	cd "$work/$name"
 	"build_$name"
 	mkdir -p "$prefix/licences/${dsc%.dsc}"
-	find . debian -maxdepth 1 -type f \( -name 'COPYING*' -o -name 'LICENSE*' -o -name PATENTS -o -name copyright \) \
+	find . debian -maxdepth 1 -type f \( -name 'COPYING*' -o -name 'LICENSE*' -o -name 'PATENTS*' -o -name copyright \) \
 		-exec cp -t "$prefix/licences/${dsc%.dsc}" {} +
 done

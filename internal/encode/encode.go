@@ -107,6 +107,8 @@ type Progress struct {
 	// Waiting says that the task can't go on until its source answers. Its slots then go to other
 	// work, but it keeps its pace, so that it goes on reading. A brief read is not worth reporting.
 	Waiting bool
+	// Unused is the share of its slots' CPU time that the task has left unused in the last moments.
+	Unused float64
 }
 
 // A task's error that wraps neither of these is the fault of the node that met it.

@@ -9,7 +9,8 @@ type fault struct{ error }
 
 func (f fault) Unwrap() []error { return []error{f.error, ErrSource} }
 
-// Unmet is a Fault of a sound file, which can't be given what an import's options ask for.
+// Unmet is a Fault of a sound file, which can't be given what an import's options ask for, or of which the operator
+// must be asked. It fails the import, where another Fault of a dub would only leave that out.
 type Unmet struct{ error }
 
 // UnmetFault is Fault for such a file.

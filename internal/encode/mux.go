@@ -3,7 +3,9 @@ package encode
 import (
 	"context"
 	"errors"
+	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/wick-cluster/wick/internal/contain"
@@ -57,13 +59,17 @@ func (m Mux) Join(plan *media.Plan, key media.Key, parts [][]byte) ([]byte, erro
 	return contain.Get(func() ([]byte, error) { return m.of(plan).Join(plan, key, parts) })
 }
 
-// Builds implements Encoder.
-func (m Mux) Builds(ctx context.Context) (builds []string, err error) {
-	for _, e := range []Encoder{m.StandIn, m.Source, m.FFmpeg} {
-		own, fault := e.Builds(ctx)
-		builds, err = append(builds, own...), errors.Join(err, fault)
+// Builds implements Encoder. The encoders test themselves side by side, since a node that has just started takes no
+// work until the last has finished.
+func (m Mux) Builds(ctx context.Context) ([]string, error) {
+	all := []Encoder{m.StandIn, m.Source, m.FFmpeg}
+	builds, faults := make([][]string, len(all)), make([]error, len(all))
+	var tests sync.WaitGroup
+	for i, e := range all {
+		tests.Go(func() { builds[i], faults[i] = e.Builds(ctx) })
 	}
-	return builds, err
+	tests.Wait()
+	return slices.Concat(builds...), errors.Join(faults...)
 }
 
 // Close implements Encoder.

@@ -10,16 +10,17 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wick-cluster/wick/internal/catalog"
 	"github.com/wick-cluster/wick/internal/encode/videotest"
 	"github.com/wick-cluster/wick/internal/estimate"
 	"github.com/wick-cluster/wick/internal/known"
 	"github.com/wick-cluster/wick/internal/need"
-	"github.com/wick-cluster/wick/internal/operate/catalog"
 )
 
 // A busy neighbour on the same core makes an encode use more CPU time. No test can choose its neighbours, so this one
 // adds to the time itself, while one rung is measured.
 func TestPricesStayInOrderThoughTheMachineIsBusyForAWhile(t *testing.T) {
+	need.FullRun(t, "it needs wick-encoder")
 	if !videotest.HasLibraries() {
 		need.Missing(t, "the libraries of deploy/install-encoder.sh")
 	}

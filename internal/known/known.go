@@ -1,4 +1,4 @@
-// Package known marks a test as expected to fail, because it shows a bug that is still open.
+// Package known marks a test as expected to fail, because it shows a bug that is still open, or a stated limit.
 package known
 
 import (
@@ -18,34 +18,49 @@ type Test interface {
 	Errorf(format string, args ...any)
 }
 
-const gone = "the known bug is gone: make this an ordinary test, and take it out of the README's known issues"
+const (
+	gone   = "the known bug is gone: make this an ordinary test, and take it out of docs/known-issues.md"
+	lifted = "the stated limit is gone: make this an ordinary test, and take it out of the assumptions in docs/design/guarantees.md"
+)
 
 // Bug runs the assertions that would hold without the bug. The test fails if they all do, or if one fails with a
 // message that the regular expression symptom does not match, so that the bug can't hide another.
 //
 // Set the scene before the call, and leave nothing in it to chance: seed it, or repeat it until the bug shows.
-// The README's known issues must name the test.
+// docs/known-issues.md must name the test.
 func Bug(t Test, symptom string, right func(t require.TestingT)) {
+	t.Helper()
+	expectFailure(t, symptom, right, gone)
+}
+
+// Limit is Bug for a case that breaks one of the assumptions in docs/design/guarantees.md, so that no fix is owed.
+// The assertions say what an operator would wish for. That page must name the test, and the known issues must not.
+func Limit(t Test, symptom string, wish func(t require.TestingT)) {
+	t.Helper()
+	expectFailure(t, symptom, wish, lifted)
+}
+
+func expectFailure(t Test, symptom string, assertions func(t require.TestingT), ifNone string) {
 	t.Helper()
 	var seen failures
 	var running sync.WaitGroup
-	running.Go(func() { right(&seen) }) // FailNow ends its goroutine
+	running.Go(func() { assertions(&seen) }) // FailNow ends its goroutine
 	running.Wait()
 	if len(seen.messages) == 0 {
-		t.Errorf(gone)
+		t.Errorf("%s", ifNone)
 	}
 	expected := regexp.MustCompile(symptom)
 	for _, message := range seen.messages {
 		if expected.MatchString(message) {
 			t.Logf("failed as expected:%s", message)
 		} else {
-			t.Errorf("failed, but not as the known bug does (%s):%s", symptom, message)
+			t.Errorf("failed, but not in the expected way (%s):%s", symptom, message)
 		}
 	}
 }
 
 // Excess is Bug for a figure that ought to be at most limit. The test fails if it is, or if it is over worst,
-// which is the most that the README admits.
+// which is the most that the known issues admit.
 func Excess[N cmp.Ordered](t Test, figure, limit, worst N) {
 	t.Helper()
 	switch {

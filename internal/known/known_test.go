@@ -33,6 +33,14 @@ func TestABugsTestPassesOnlyWhileItFailsAsExpected(t *testing.T) {
 	}), "it hides another")
 }
 
+func TestALimitsTestPassesOnlyWhileItFailsAsExpected(t *testing.T) {
+	for actual, fails := range map[int]bool{1: true, 2: false, 3: true} {
+		var o outcome
+		Limit(&o, "actual *: 2", func(t require.TestingT) { assert.Equal(t, 1, actual) })
+		assert.Equal(t, fails, o.failed, actual)
+	}
+}
+
 func TestAFiguresTestPassesOnlyBetweenItsLimitAndItsWorst(t *testing.T) {
 	for figure, fails := range map[float64]bool{0: true, 1: true, 2: false, 3: false, 4: true, math.NaN(): true} {
 		var o outcome

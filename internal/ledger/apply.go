@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"maps"
@@ -43,7 +44,7 @@ func (l *Ledger) apply(index member.LogIndex, term member.Epoch, data []byte) (*
 		}
 	}
 
-	e, err := l.admit(e, result)
+	e, err := l.admit(e, term, result)
 	if err != nil {
 		return nil, err
 	}
@@ -71,7 +72,7 @@ func (l *Ledger) apply(index member.LogIndex, term member.Epoch, data []byte) (*
 }
 
 // admit gives what is to be run of an entry: nothing of a repeat, and only the bookkeeping of one whose conditions fail.
-func (l *Ledger) admit(e *entry, result *Result) (*entry, error) {
+func (l *Ledger) admit(e *entry, term member.Epoch, result *Result) (*entry, error) {
 	if repeat, err := l.earlierResult(e, result); repeat || err != nil {
 		return &entry{}, err
 	}
@@ -85,7 +86,7 @@ func (l *Ledger) admit(e *entry, result *Result) (*entry, error) {
 		}
 		e = part
 	}
-	if met, err := l.holds(e); !met || err != nil {
+	if met, err := l.holds(e); !met || err != nil || !l.authorized(e, term) {
 		result.Refused = Unmet
 		return &entry{Nonce: e.Nonce, Step: e.Step}, err
 	}
@@ -112,12 +113,12 @@ type txn struct {
 func (l *Ledger) begin(index member.LogIndex, term member.Epoch, e *entry) *txn {
 	t := &txn{state: *l.state.Load(), ledger: l, term: term, change: Change{Index: index}}
 	t.applied = index
-	if len(e.Claims)+len(e.Moves)+len(e.Adopt)+len(e.Evict)+len(e.Erase) > 0 {
+	if len(e.Claims)+len(e.Moves)+len(e.Adopt)+len(e.Evict)+len(e.Reassign)+len(e.Prune)+len(e.Erase) > 0 {
 		t.held = slices.Clone(t.held)
 		t.change.Saved = make([]media.Key, 0, len(e.Claims))
 	}
 	writesKeys := len(e.Boots)+len(e.Voids)+len(e.Settings)+len(e.Erase)+len(e.Nonce)+len(e.Once) > 0
-	if writesKeys || e.changesCatalog() || e.changesStaged() || e.version > t.version || l.recent.full() {
+	if writesKeys || e.Shares != nil || e.changesCatalog() || e.changesStaged() || e.version > t.version || l.recent.full() {
 		t.batch = l.newBatch(importSize(e))
 	}
 	return t
@@ -143,8 +144,9 @@ func (t *txn) run(e *entry, result *Result) (err error) {
 		return err
 	}
 	t.changeSettings(slices.Concat(settings, t.pins))
+	t.writeShares(e.Shares)
 	t.forgetReads()
-	if len(e.Adopt)+len(e.Claims)+len(e.Moves)+len(e.Evict) > 0 {
+	if len(e.Adopt)+len(e.Claims)+len(e.Moves)+len(e.Evict)+len(e.Reassign)+len(e.Prune) > 0 {
 		if err := t.changeRecords(e, result); err != nil {
 			return err
 		}
@@ -161,9 +163,12 @@ func (t *txn) changeRecords(e *entry, result *Result) (err error) {
 	if err != nil {
 		return err
 	}
-	if e.old != nil && !t.ledger.Has(member.Version5) {
+	switch {
+	case e.old != nil && t.ledger.Version() < member.Version5:
 		result.Claims, err = t.judgeOldClaims(e)
-	} else {
+	case !t.mayClaim(e):
+		result.Claims = slices.Repeat([]Verdict{StaleEpoch}, len(e.Claims))
+	default:
 		result.Claims, err = judge(e.Claims, t.claim)
 	}
 	if err != nil {
@@ -174,7 +179,14 @@ func (t *txn) changeRecords(e *entry, result *Result) (err error) {
 		return err
 	}
 	result.Evicted, err = judge(e.Evict, t.evict)
-	return err
+	if err != nil {
+		return err
+	}
+	result.Reassigned, err = judge(e.Reassign, t.reassign)
+	if err != nil {
+		return err
+	}
+	return t.prune(e.Prune, &result.Pruned)
 }
 
 func judge[T any](requests []T, rule func(*T) (Verdict, error)) ([]Verdict, error) {
@@ -220,20 +232,25 @@ func (t *txn) writeBoot(node member.ID, b bootEntry) {
 // only their writer reads them. So they do not count as Change.Settings, on which every node rechecks its connections.
 const WebhookStatePrefix = "webhook-state/"
 
+// AudiencePrefix starts those that keep what viewers watch. Every deputy writes some, and they do not count either.
+const AudiencePrefix = "audience/"
+
 func (t *txn) changeSettings(settings []Setting) {
 	if len(settings) == 0 {
 		return
 	}
-	t.settings = maps.Clone(t.settings)
+	t.settings = t.settings.clone()
 	for _, s := range settings {
-		if !strings.HasPrefix(s.Name, WebhookStatePrefix) {
+		if !strings.HasPrefix(s.Name, WebhookStatePrefix) && !strings.HasPrefix(s.Name, AudiencePrefix) {
 			t.change.Settings = true
 		}
+		if old, wasSet := t.settings.lookup(s.Name); wasSet != (s.Value != nil) || !bytes.Equal(old, s.Value) {
+			t.change.Altered = append(t.change.Altered, s)
+		}
+		t.settings.put(s)
 		if s.Value == nil {
-			delete(t.settings, s.Name)
 			t.batch.remove(settingKey(s.Name))
 		} else {
-			t.settings[s.Name] = s.Value
 			t.batch.set(settingKey(s.Name), s.Value)
 		}
 	}
@@ -269,6 +286,15 @@ func (t *txn) adopt(a *Adoption) (Verdict, error) {
 			r.Holders = append(r.Holders, n)
 		}
 	}
+	// A backup from before the pruning names copies that are gone, and repair would encode them all again.
+	kept, isPruned, err := t.ledger.Pruned(a.Key)
+	staysPruned := isPruned && kept.Digest == r.Digest && !t.deleted(a.Key.Title)
+	if staysPruned || err != nil {
+		return Duplicate, err
+	}
+	if r.Facts.Pruned {
+		r.Holders, r.Facts.Archived = nil, false
+	}
 	return t.create(a.Key, r)
 }
 
@@ -292,19 +318,44 @@ func (t *txn) create(key media.Key, r Record) (Verdict, error) {
 		}
 		return Conflict, err
 	}
-	if len(r.Holders) < minCopies && !r.Evicted() {
-		return BadCopies, nil
+	var kept Record
+	if saved.hasPruned {
+		kept, _, err = t.ledger.storedRecord(key)
 	}
+	switch {
+	case err != nil:
+		return Unknown, err
+	case kept.Facts.Pruned:
+		return t.saveAgain(key, kept, r.Digest, r.Holders)
+	case r.Facts.Pruned:
+		t.ledger.coverage.prune(saved, place)
+		t.write(key, r)
+		t.change.Pruned = true
+	case len(r.Holders) < minCopies && !r.Evicted():
+		return BadCopies, nil
+	default:
+		t.addRecord(key, r, saved, place)
+	}
+	return Accepted, nil
+}
+
+func (t *txn) addRecord(key media.Key, r Record, saved *coverage, place uint32) {
 	t.write(key, r)
 	t.ledger.coverage.add(saved, place)
 	t.records++
 	t.change.Saved = append(t.change.Saved, key)
-	return Accepted, nil
 }
 
 // move is a compare-and-swap of holders. It needs no epoch: it can't change a segment's bytes.
 func (t *txn) move(m *Move) (Verdict, error) {
 	r, verdict, err := t.compare(m.Key, m.Digest, m.From)
+	if verdict == Unknown && err == nil && len(m.Keep) == 0 && !t.deleted(m.Key.Title) {
+		var isPruned bool
+		r, isPruned, err = t.ledger.Pruned(m.Key)
+		if isPruned { // while it was being encoded again, for a viewer perhaps
+			return t.saveAgain(m.Key, r, m.Digest, t.addHoldersWithReceipts(nil, m.Add))
+		}
+	}
 	if verdict != Accepted {
 		return verdict, err
 	}
@@ -332,9 +383,7 @@ func (t *txn) compare(key media.Key, digest media.Digest, holders []member.ID) (
 }
 
 func (t *txn) swapHolders(key media.Key, r Record, holders []member.ID) {
-	for _, n := range r.Holders {
-		*t.count(n)--
-	}
+	t.countHolders(key.Rendition, r.Holders, -1)
 	r.Holders = holders
 	t.write(key, r)
 	t.change.Moved = append(t.change.Moved, key)
@@ -363,8 +412,6 @@ func containsAll(set, nodes []member.ID) bool {
 }
 
 func (t *txn) write(key media.Key, r Record) {
-	for _, n := range r.Holders {
-		*t.count(n)++
-	}
+	t.countHolders(key.Rendition, r.Holders, 1)
 	t.ledger.recent.put(key, r)
 }

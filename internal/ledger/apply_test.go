@@ -85,7 +85,7 @@ func TestVoidWithdrawsReceiptsOfOneBoot(t *testing.T) {
 		f.run(Command{Boots: boots(2)})
 		stored, err := loadState(f.db)
 		require.NoError(t, err)
-		assert.Equal(t, f.state.Load(), stored)
+		assert.Equal(t, durable(f.state.Load()), durable(stored))
 		assert.EqualValues(t, 50, f.Voided(2), "a repeated note of the same boot withdraws nothing")
 		f.run(Command{Boots: []BootNote{{Node: 2, Boot: 999}}})
 		assert.Zero(t, f.Voided(2))

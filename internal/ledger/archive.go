@@ -11,7 +11,7 @@ import (
 )
 
 // Eviction leaves a segment to the archive alone, if its holders are still From. Whoever sends it has
-// read the archive's copy back and found the digest. A Move from no holders brings the segment back.
+// read the archive's copy back and found the digest, or has found it listed when no holder is left. A Move from no holders brings the segment back.
 type Eviction struct {
 	_      struct{} `cbor:",toarray"`
 	Key    media.Key
@@ -29,19 +29,28 @@ func (t *txn) evict(e *Eviction) (Verdict, error) {
 }
 
 // Copies counts the copies that records name, on nodes that were removed too.
-func (l *Ledger) Copies() uint64 { return l.state.Load().copies() }
-
-func (t *tally) copies() (copies uint64) {
-	for _, h := range t.held {
-		copies += h.records
-	}
+func (l *Ledger) Copies() uint64 {
+	copies, _ := l.state.Load().copies()
 	return copies
+}
+
+// copies also says how many of them are extra. See countHolders.
+func (t *tally) copies() (copies, extra uint64) {
+	for _, h := range t.held {
+		if h.node == member.None {
+			extra = h.records
+		} else {
+			copies += h.records
+		}
+	}
+	return copies, extra
 }
 
 // Evicted counts the segments that the archive alone holds.
 func (l *Ledger) Evicted() uint64 {
 	s := l.state.Load()
-	return s.records - min(s.records, s.copies()/minCopies)
+	copies, extra := s.copies()
+	return s.records - min(s.records, (copies-extra)/minCopies)
 }
 
 const archivePrefix, remainsPrefix = "archive/", "archive-left/v1/"

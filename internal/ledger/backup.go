@@ -3,6 +3,7 @@ package ledger
 import (
 	"fmt"
 	"io"
+	"iter"
 	"slices"
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
@@ -19,6 +20,8 @@ type Origin struct {
 	History member.History `cbor:"2,keyasint"`
 	// After is in backups of release 0.4, and is not read.
 	After int64 `cbor:"3,keyasint,omitempty"`
+	// Made is the Unix time of a backup, from cluster version 10. It is only shown, and orders nothing.
+	Made int64 `cbor:"4,keyasint,omitempty"`
 }
 
 // Backup is Snapshot with the sources' locations and the secret settings sealed, and its origin added.
@@ -43,6 +46,22 @@ func SourceID(revision media.TitleID, n int) media.TitleID {
 		return revision
 	}
 	return media.TitleID(fmt.Sprintf("%s\x00%03d", revision, n))
+}
+
+// SealedLocations yields every location of a revision's files, in order of the name under which a backup seals it.
+func SealedLocations(revision media.TitleID, plan *media.Plan) iter.Seq2[media.TitleID, *string] {
+	return func(yield func(media.TitleID, *string) bool) {
+		for n, source := range plan.Sources() {
+			if !yield(SourceID(revision, n), &source.Location) {
+				return
+			}
+			for i := range source.Copies {
+				if !yield(media.TitleID(fmt.Sprintf("%s\x00%03d.%d", revision, n, i)), &source.Copies[i].Location) {
+					return
+				}
+			}
+		}
+	}
 }
 
 // Sealed is the sealed location of the source with a SourceID in a backup, or nil.
@@ -111,11 +130,11 @@ func (s *sealer) rewrite(id media.TitleID, value []byte) ([]byte, error) {
 		return value, err
 	}
 	waited := len(s.waiting)
-	for n, source := range plan.Sources() {
-		shown, sealed := s.seal(SourceID(id, n), source.Location)
+	for name, location := range SealedLocations(id, &plan) {
+		shown, sealed := s.seal(name, *location)
 		if sealed != nil {
-			s.waiting = append(s.waiting, pair{idKey(spaceSealed, SourceID(id, n)), sealed})
-			source.Location = shown
+			s.waiting = append(s.waiting, pair{idKey(spaceSealed, name), sealed})
+			*location = shown
 		}
 	}
 	if len(s.waiting) == waited {

@@ -19,7 +19,7 @@ const (
 	fleetTitles = 40_000
 )
 
-// audience makes claims as a fleet does: many viewers, each working through a term ID of a title.
+// audience makes claims as a fleet does: many viewers, each working through a title.
 type audience struct {
 	random    *rand.Rand
 	titles    int

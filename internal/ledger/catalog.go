@@ -73,6 +73,7 @@ type catalogTxn struct {
 	uses     map[media.TitleID]trackUses // by the catalogue's id
 	// newTombstones waits for the last deletion, since all of a title's tombstones are stored as one value.
 	newTombstones map[media.TitleID][]merge.Tombstone
+	deletedFiles  map[media.TitleID][]media.FileID // and so are its files
 
 	stored   reader
 	since    member.LogIndex
@@ -147,7 +148,7 @@ func (t *txn) attempt(e *entry, skipped map[media.TitleID]bool, result *Result) 
 	d := &catalogTxn{
 		txn: new(*t), written: make(map[string][]byte, len(e.Titles)), coverage: make(map[media.TitleID]*coverage, len(e.Titles)),
 		added: make(map[media.TitleID]bool, len(e.Titles)), stored: stored, since: e.Since, defaults: e.Defaults, requires: e.Requires,
-		uses: map[media.TitleID]trackUses{}, newTombstones: map[media.TitleID][]merge.Tombstone{},
+		uses: map[media.TitleID]trackUses{}, newTombstones: map[media.TitleID][]merge.Tombstone{}, deletedFiles: map[media.TitleID][]media.FileID{},
 		skipped: skipped, refused: map[media.TitleID]bool{}, lenient: e.afterSeal(),
 	}
 	err = d.run(e, result)

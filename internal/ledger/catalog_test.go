@@ -45,7 +45,7 @@ func (f fixture) copied() fixture {
 	twin := fixture{OpenMemory(), f.t}
 	_, err := twin.Restore(bytes.NewReader(f.snapshot()))
 	require.NoError(f.t, err)
-	require.Equal(f.t, f.state.Load(), twin.state.Load())
+	require.Equal(f.t, durable(f.state.Load()), durable(twin.state.Load()))
 	return twin
 }
 

@@ -10,14 +10,15 @@ import (
 	"github.com/fxamacker/cbor/v2"
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
+	"github.com/wick-cluster/wick/internal/cluster/share"
 	"github.com/wick-cluster/wick/internal/codec"
 	"github.com/wick-cluster/wick/internal/ledger/merge"
 	"github.com/wick-cluster/wick/internal/media"
 )
 
 // Command is one entry of the log. Titles, Edits, Relocate and Delete change the catalogue, in that
-// order and all or none. Then come erasures, boots, voids, settings, adoptions, claims, moves and
-// evictions, each seeing those before it. A refused part does not hold back the others, but an operator's
+// order and all or none. Then come erasures, boots, voids, settings, adoptions, claims, moves,
+// evictions and prunings, each seeing those before it. A refused part does not hold back the others, but an operator's
 // settings are refused together with its titles.
 type Command struct {
 	Claims   []Claim         `cbor:"1,keyasint,omitempty"`
@@ -32,6 +33,13 @@ type Command struct {
 	Delete   []Deletion      `cbor:"10,keyasint,omitempty"`
 	Erase    []media.TitleID `cbor:"11,keyasint,omitempty"` // deleted revisions, of whose records some are to go
 	Evict    []Eviction      `cbor:"13,keyasint,omitempty"`
+	Reassign []Reassignment  `cbor:"100,keyasint,omitempty"`
+	Prune    []Pruning       `cbor:"120,keyasint,omitempty"`
+
+	// Shares replaces the table of shares, and Authority is that of the deputy which sends the command. If either is
+	// out of date, the whole command is refused as Unmet. See shares.go.
+	Shares    *share.Table     `cbor:"110,keyasint,omitempty"`
+	Authority *share.Authority `cbor:"111,keyasint,omitempty"`
 
 	// Since, if set, is the last index that the command's author can have seen. No value of a title, and no
 	// switch, that was decided after it is written, and no title that has such a value is deleted whole.
@@ -59,6 +67,10 @@ type Command struct {
 	Once []byte `cbor:"61,keyasint,omitempty"`
 	// Answer is passed on to the result, so that it is kept under Once.
 	Answer []byte `cbor:"62,keyasint,omitempty"`
+
+	// AfterUpgrade has the command wait for the end of an upgrade. It is for one whose fields the last release knows,
+	// but not their meaning, such as a new kind of setting that every node must obey.
+	AfterUpgrade bool `cbor:"-"`
 
 	// Then has further commands, which are applied after this one, if and only if it is. See staged.go.
 	Then []Command `cbor:"-"`
@@ -120,6 +132,9 @@ type Result struct {
 	Relocated []Verdict `cbor:"7,keyasint,omitempty"` // one for each relocation
 	Evicted   []Verdict `cbor:"8,keyasint,omitempty"` // one for each eviction
 
+	Reassigned []Verdict `cbor:"100,keyasint,omitempty"` // one for each reassignment
+	Pruned     Dropped   `cbor:"120,keyasint,omitzero"`
+
 	// Overtaken says that some of the command lost to a decision after its Since. The rest was applied.
 	Overtaken bool `cbor:"30,keyasint,omitempty"`
 	// Lost has the titles of which something lost. It is empty if that was a switch.
@@ -159,9 +174,14 @@ type entry struct {
 	Erase    []media.TitleID `cbor:"12,keyasint,omitempty"`
 	Nonce    []byte          `cbor:"13,keyasint,omitempty"`
 	Evict    []Eviction      `cbor:"14,keyasint,omitempty"`
+	Reassign []Reassignment  `cbor:"100,keyasint,omitempty"`
+	Prune    []Pruning       `cbor:"120,keyasint,omitempty"`
 	// Checksums has one for each claim, if any has one. Every node decodes every claim, and Claim's
 	// own form would have it read each of them twice.
 	Checksums []media.Checksum `cbor:"15,keyasint,omitempty"`
+
+	Shares    *share.Table     `cbor:"110,keyasint,omitempty"`
+	Authority *share.Authority `cbor:"111,keyasint,omitempty"`
 
 	If      []Setting       `cbor:"17,keyasint,omitempty"`
 	Orphans []media.TitleID `cbor:"70,keyasint,omitempty"`
@@ -225,8 +245,9 @@ func encodeEntry(version member.Version, fields any) []byte {
 func (c Command) entry() *entry {
 	e := &entry{
 		Moves: c.Moves, Boots: c.Boots, Voids: c.Voids, Settings: c.Settings, Adopt: c.Adopt,
-		Edits: c.Edits, Delete: c.Delete, Erase: c.Erase, Nonce: c.Nonce, Evict: c.Evict,
+		Edits: c.Edits, Delete: c.Delete, Erase: c.Erase, Nonce: c.Nonce, Evict: c.Evict, Reassign: c.Reassign, Prune: c.Prune,
 		If: c.If, IfFewer: c.IfFewer, Growth: c.Growth, Since: c.Since, Requires: c.Requires, Orphans: c.Orphans, Merge: c.Merge,
+		Shares: c.Shares, Authority: c.Authority,
 		Defaults: c.Defaults, Once: c.Once, Answer: c.Answer, Piece: c.Piece, Step: c.Step, Drop: c.Drop,
 	}
 	e.Claims, e.Checksums = slices.Grow(e.Claims, len(c.Claims)), slices.Grow(e.Checksums, len(c.Claims))

@@ -9,7 +9,7 @@ import (
 	"github.com/wick-cluster/wick/internal/media"
 )
 
-// coverage says which segments under one name have a record.
+// coverage says which segments under one name are saved.
 //
 // Nearly every claim, and every cold request, is for a segment with none, and proving a key absent costs
 // the store a read at each of its levels. So each name's coverage is kept in memory, from its
@@ -18,6 +18,7 @@ import (
 type coverage struct {
 	renditions string // a byte for each track. Nearly every name has one, and such a string takes no memory.
 	segments   uint32 // in one rendition
+	hasPruned  bool   // some other segment was pruned, and may still be
 	runs       []run  // in order, and not touching
 }
 
@@ -36,10 +37,15 @@ func newCoverage(title *media.Title, name media.TitleID) *coverage {
 	return &coverage{renditions: string(renditions), segments: title.Plan.Segments()}
 }
 
-// place numbers a segment, and reports whether the title has it.
+// place numbers a segment, and reports whether the title has it. A rung has every prepared form, even where no
+// revision offers one: claims rest on this, so it must not depend on which revision the coverage was read from.
 func (c *coverage) place(r media.Rendition, index uint32) (uint32, bool) {
-	track := strings.IndexByte(c.renditions, byte(r))
-	return uint32(track)*c.segments + index, track >= 0 && index < c.segments
+	quick := strings.IndexByte(c.renditions, byte(r.Quick()))
+	if r.IsPrepared() && !r.Valid() {
+		return 0, false
+	}
+	track := int(r.Form())*len(c.renditions) + quick
+	return uint32(track)*c.segments + index, quick >= 0 && index < c.segments
 }
 
 // after is the position of the first run that ends beyond a place.
@@ -67,6 +73,15 @@ func (c *coverage) add(place uint32) {
 	default:
 		c.runs = slices.Insert(c.runs, i, run{place, place + 1})
 	}
+}
+
+func (c *coverage) remove(place uint32) {
+	if !c.has(place) {
+		return
+	}
+	i := c.after(place)
+	parts := []run{{c.runs[i].first, place}, {place + 1, c.runs[i].end}}
+	c.runs = slices.Replace(c.runs, i, i+1, slices.DeleteFunc(parts, func(r run) bool { return r.first == r.end })...)
 }
 
 // coverages holds the coverage of each title that has one in memory. A change needs Ledger.writing,
@@ -103,6 +118,20 @@ func (cs *coverages) add(c *coverage, place uint32) {
 	c.add(place)
 }
 
+func (cs *coverages) prune(c *coverage, place uint32) {
+	cs.mu.Lock()
+	defer cs.mu.Unlock()
+	c.hasPruned = true
+	c.remove(place)
+}
+
+func (cs *coverages) hasPruned(id media.TitleID) (has, known bool) {
+	cs.mu.RLock()
+	defer cs.mu.RUnlock()
+	c := cs.titles[id]
+	return c != nil && c.hasPruned, c != nil
+}
+
 // set takes nil for a title that is deleted.
 func (cs *coverages) set(id media.TitleID, c *coverage) {
 	cs.mu.Lock()
@@ -130,8 +159,9 @@ func (l *Ledger) coverageOf(id media.TitleID) (*coverage, error) {
 	}
 	c := newCoverage(title, id)
 	first, end := allOf(id)
-	err = l.eachStored(first, end, func(r media.Rendition, index uint32) {
-		if place, ok := c.place(r, index); ok {
+	err = l.eachStored(first, end, func(r media.Rendition, index uint32, isPruned bool) {
+		c.hasPruned = c.hasPruned || isPruned
+		if place, ok := c.place(r, index); ok && !isPruned {
 			c.add(place)
 		}
 	})

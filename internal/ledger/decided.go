@@ -98,7 +98,7 @@ var ErrOvertaken = errors.New("it was deleted or imported again after this impor
 const Unmet = "a setting that the command rests on has changed"
 
 func (s *state) meets(conditions []Setting) bool {
-	return !slices.ContainsFunc(conditions, func(c Setting) bool { return !bytes.Equal(s.settings[c.Name], c.Value) })
+	return !slices.ContainsFunc(conditions, func(c Setting) bool { return !bytes.Equal(s.settings.get(c.Name), c.Value) })
 }
 
 // TitleState is all that an import needs to know of one id of the catalogue.

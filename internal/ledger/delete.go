@@ -24,7 +24,20 @@ const eraseStep = 2048
 type Deletion struct {
 	ID    media.TitleID `cbor:"1,keyasint"`
 	Whole bool          `cbor:"2,keyasint,omitempty"`
+	// Removed has the kinds of track that an operator had removed from a whole title. The plan that lists those
+	// goes, so the ledger notes this much for an undeletion.
+	Removed media.Kinds `cbor:"3,keyasint,omitempty"`
+	// From and Until are a whole title's dates, which the deletion lifts. They are noted in the same way.
+	From  media.Date `cbor:"4,keyasint,omitempty"`
+	Until media.Date `cbor:"5,keyasint,omitempty"`
 }
+
+// note is what an undeletion must ask about, or the zero value.
+func (d Deletion) note() media.FileID {
+	return media.FileID{Removed: d.Removed, From: d.From, Until: d.Until}
+}
+
+func (d Deletion) hasNote() bool { return d.note() != media.FileID{} }
 
 func (d *catalogTxn) deleteTitles(deletions []Deletion, result *Result) error {
 	if len(deletions) > 0 {
@@ -37,7 +50,7 @@ func (d *catalogTxn) deleteTitles(deletions []Deletion, result *Result) error {
 		}
 	}
 	for _, id := range slices.Sorted(maps.Keys(d.newTombstones)) {
-		if err := d.addTombstones(id, d.newTombstones[id]...); err != nil {
+		if err := errors.Join(d.addTombstones(id, d.newTombstones[id]...), d.addRestrictedFiles(id, d.deletedFiles[id])); err != nil {
 			return err
 		}
 	}
@@ -71,9 +84,15 @@ func (d *catalogTxn) deleteTitle(deletion Deletion, result *Result) error {
 	case !listed && d.unseen(l.Decided.Last()): // a later deletion got there first
 		return nil
 	case listed:
+		if deletion.hasNote() {
+			d.deletedFiles[id.Base()] = append(d.deletedFiles[id.Base()], deletion.note())
+		}
 		d.unrank(id.At(l.Revision), current.popularity)
 		plan, _ := parsePlan(current.shape, 0) // it has been parsed before
 		l.HadSource = plan.Source != nil
+		if l.HadSource {
+			err = d.noteWhereabouts(id)
+		}
 	}
 	l.Decided = l.Decided.deletedAt(d.applied)
 	l.Availability, l.Warm = media.Availability{Withdrawn: true, Protection: l.Availability.Protection}, false
@@ -104,7 +123,8 @@ func (d *catalogTxn) deleteRevisionAndTracks(id media.TitleID) error {
 		}
 	}
 	d.newTombstones[id.Base()] = append(d.newTombstones[id.Base()], merge.Tombstone{Content: revision.Content(), ID: id, Tracks: names})
-	return errors.Join(d.addRestrictedFiles(id, revision.Plan.FileIDs()), d.deleteUnlistedTracks(names))
+	d.deletedFiles[id.Base()] = append(d.deletedFiles[id.Base()], revision.Plan.FileIDs()...)
+	return d.deleteUnlistedTracks(names)
 }
 
 // removeRevision drops a revision's plan and marks its id, unless that is done already. It gives the
@@ -155,11 +175,12 @@ func (t *txn) erase(ids []media.TitleID) error {
 		first, end := allOf(id)
 		err := each(t.ledger.db, appendRecordKey(nil, first), appendRecordKey(nil, end), func(key, value []byte) (bool, error) {
 			record, err := parseRecord(value)
-			for _, holder := range record.Holders {
-				*t.count(holder)--
-			}
+			_, rendition, _, _ := splitRecordKey(key) // one that is corrupt goes all the same
+			t.countHolders(rendition, record.Holders, -1)
 			t.batch.remove(key)
-			t.records--
+			if !record.Facts.Pruned {
+				t.records--
+			}
 			left--
 			return left > 0, err
 		})

@@ -101,6 +101,11 @@ func (d *catalogTxn) edit(e Edit, result *Result) error {
 	if e.Withdrawn != nil && *e.Withdrawn {
 		d.unpinWithdrawn(id)
 	}
+	was := before.Availability
+	isReleased := was.Withdrawn && !title.Withdrawn
+	if isReleased || was.Held != title.Held || was.From != title.From || was.Until != title.Until {
+		d.noteOpened(id)
+	}
 	d.describe(id, &stored, title.Name, title.Popularity, true)
 	isNews := listed.Availability != before.Availability || d.added[id]
 	if isNews && listed.Availability != (media.Availability{}) {

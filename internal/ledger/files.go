@@ -3,6 +3,7 @@ package ledger
 import (
 	"bytes"
 	"errors"
+	"slices"
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/ledger/merge"
@@ -22,10 +23,45 @@ type TitleFiles struct {
 	Restricted []media.FileID // of all revisions that were ever deleted or restricted
 }
 
+// Masters gives those of the newest revision and the live one, which are the files that an operator must keep.
+func (t TitleFiles) Masters() (masters []*media.Source) {
+	for i, revision := range t.Revisions {
+		if isNeeded := i == 0 || revision == t.Live; isNeeded && revision.Plan.Source != nil {
+			masters = append(masters, revision.Plan.Source)
+		}
+	}
+	return masters
+}
+
+// Whereabouts gives each place at which a listing could find the master of any revision. It leaves out an earlier master
+// that a later one has overwritten, since that explains where it went.
+func (t TitleFiles) Whereabouts() (files []media.FileID) {
+	needed := t.Masters()
+	for _, revision := range t.Revisions {
+		master := revision.Plan.Source
+		if master == nil {
+			continue
+		}
+		var places []media.FileID
+		for _, at := range master.Locations() {
+			if file := at.Whereabouts(); file.Place != 0 && !slices.Contains(files, file) {
+				places = append(places, file)
+			}
+		}
+		if !slices.Contains(needed, master) {
+			places = slices.DeleteFunc(places, func(file media.FileID) bool { return slices.ContainsFunc(files, file.SamePlace) })
+		}
+		files = append(files, places...)
+	}
+	return files
+}
+
 // FilesOf reads past the cache of titles.
-func (l *Ledger) FilesOf(id media.TitleID) (TitleFiles, error) {
+func (l *Ledger) FilesOf(id media.TitleID) (TitleFiles, error) { return filesOf(l.db, id) }
+
+func filesOf(db reader, id media.TitleID) (TitleFiles, error) {
 	files := TitleFiles{ID: id.Base()}
-	livingErr := eachLiving(l.db, id, func(revision *media.Title) bool {
+	livingErr := eachLiving(db, id, func(revision *media.Title) bool {
 		files.Revisions = append(files.Revisions, revision)
 		isNewestAndLive := revision.Held == "" && !revision.Replaced
 		if isNewestAndLive || revision.Held == revision.Content() {
@@ -34,7 +70,7 @@ func (l *Ledger) FilesOf(id media.TitleID) (TitleFiles, error) {
 		return true
 	})
 	var err error
-	files.Restricted, err = restrictedFilesOf(l.db, id)
+	files.Restricted, err = restrictedFilesOf(db, id)
 	return files, errors.Join(livingErr, err)
 }
 
@@ -89,6 +125,16 @@ func (d *catalogTxn) restrictFiles(id media.TitleID) error {
 		return true
 	})
 	return errors.Join(err, d.addRestrictedFiles(id, files))
+}
+
+// noteWhereabouts keeps the paths of the masters of a title that is being deleted. By those, an import can tell a film
+// that is still in its place from one that may have been renamed and edited.
+func (d *catalogTxn) noteWhereabouts(id media.TitleID) error {
+	if d.version < member.Version10 {
+		return nil
+	}
+	title, err := filesOf(d, id)
+	return errors.Join(err, d.addRestrictedFiles(id, title.Whereabouts()))
 }
 
 // readTitle supplies the files of a title that was restricted before cluster version 7, of which the ledger noted

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"slices"
 	"testing"
 	"time"
 
@@ -70,6 +71,13 @@ func (f fixture) snapshot() []byte {
 	data, err := io.ReadAll(r)
 	require.NoError(f.t, err)
 	return data
+}
+
+// durable is what a state must have again after a start. The shape of its tree of settings is no part of that.
+func durable(s *state) []any {
+	rest := *s
+	rest.settings, rest.subjects = settingTree{}, subjectLog{}
+	return []any{rest, slices.Collect(s.settings.under(""))}
 }
 
 // content is everything stored except the applied index.

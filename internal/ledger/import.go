@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
+	"github.com/wick-cluster/wick/internal/ledger/merge"
 	"github.com/wick-cluster/wick/internal/media"
 )
 
@@ -118,7 +119,7 @@ func (d *catalogTxn) addRevision(id media.TitleID, t *storedTitle, sourced, edit
 		if wasWithdrawn && !listed.Availability.Withdrawn { // only a deletion had withdrawn it
 			listed.Decided.Withdrawn = d.applied
 		}
-		if err := d.endMergedDescription(id, &listed.Decided); err != nil {
+		if err := d.decideDescription(id, &listed.Decided); err != nil {
 			return err
 		}
 	}
@@ -127,6 +128,7 @@ func (d *catalogTxn) addRevision(id media.TitleID, t *storedTitle, sourced, edit
 		return nil
 	}
 	d.rank(id, t.popularity)
+	d.noteOpened(id)
 	// A first stand-in is not worth a listing: there can be very many, and a source may replace one.
 	if id.Revision() > listed.Revision || sourced || returns {
 		listed.Revision, listed.Decided.Media, listed.HadSource = id.Revision(), d.applied, false
@@ -135,9 +137,9 @@ func (d *catalogTxn) addRevision(id media.TitleID, t *storedTitle, sourced, edit
 	return nil
 }
 
-// endMergedDescription has an undeletion decide the name and popularity, if a merge has kept those of the deleted title.
-// They would otherwise go into backups as the new title's.
-func (d *catalogTxn) endMergedDescription(id media.TitleID, at *Decisions) error {
+// decideDescription has an undeletion decide the name and the popularity, though its row may give neither. A backup
+// would otherwise pass on those of the deleted title, whose decisions no later one follows.
+func (d *catalogTxn) decideDescription(id media.TitleID, at *Decisions) error {
 	if d.version < member.Version9 {
 		return nil
 	}
@@ -145,10 +147,12 @@ func (d *catalogTxn) endMergedDescription(id media.TitleID, at *Decisions) error
 	if err != nil || title.Missing() { // nobody deleted that one
 		return err
 	}
-	if stillMerged(title.merged.At.Name, at.Name) {
+	// Version 9 decided only what a merge had left. A title that was merely withdrawn in a lost ledger keeps its name.
+	always := d.version >= member.Version10 && title.Access.Has(merge.Deleted)
+	if always || stillMerged(title.merged.At.Name, at.Name) {
 		at.Name = d.applied
 	}
-	if stillMerged(title.merged.At.Popularity, at.Popularity) {
+	if always || stillMerged(title.merged.At.Popularity, at.Popularity) {
 		at.Popularity = d.applied
 	}
 	return nil

@@ -16,6 +16,8 @@ type SettingKind struct {
 	// Secret has backups seal the value.
 	Secret bool
 	Merge  MergeRule
+	// Strictest is the value that gives the least access, under Stricter.
+	Strictest string
 }
 
 // MergeRule says what a backup or a disk does to a setting. Under all but NotMerged, the later decision wins. They
@@ -28,28 +30,40 @@ const (
 	RemovalWins                   // and otherwise the cluster's value stays
 	BothRevoked                   // since each may be the token that the other was meant to revoke
 	BySerial                      // the signing keys have numbers that order them
+	Stricter                      // the kind's Strictest value acts
 	LongerIfNone                  // the cluster takes a backup's longer lease, unless it has a length of its own
 )
 
 // Settle gives the value that acts for the standing decisions about a setting, or nil for a removal.
-func (r MergeRule) Settle(standing merge.Value[merge.Secret], present []byte) []byte {
-	bothRevoked := r == BothRevoked && standing.Disputed()
+func (k SettingKind) Settle(standing merge.Value[merge.Secret], present []byte) []byte {
+	if k.Merge == Stricter && standing.Disputed() {
+		return []byte(k.Strictest)
+	}
+	bothRevoked := k.Merge == BothRevoked && standing.Disputed()
 	if bothRevoked || standing.Has("") {
 		return nil
 	}
 	return []byte(standing.Prefer(merge.Secret(present)))
 }
 
-// SettingKinds is part of the replicated rules, but for Secret and Merge.
+// SettingKinds is part of the replicated rules, but for Secret, Merge and Strictest. The first prefix that fits counts.
 var SettingKinds = []SettingKind{
 	{Prefix: TokenPrefix, Credential: true, Merge: BothRevoked},
 	{Prefix: SigningPrefix, Credential: true, Secret: true, Merge: BySerial},
 	{Prefix: WrappingPrefix, Credential: true, Secret: true, Merge: RemovalWins},
 	{Prefix: WebhookPrefix, Credential: true, Secret: true, Merge: RemovalWins},
 	{Prefix: RevokedPrefix, Credential: true, Merge: RemovalWins}, // which nothing removes
+	{Prefix: ConfigPrefix + "signed", Credential: true, Merge: Stricter, Strictest: "on"},
+	{Prefix: ConfigPrefix + "public", Credential: true, Merge: Stricter, Strictest: "off"},
+	{Prefix: ConfigPrefix + "allow-origin", Credential: true, Merge: Stricter, Strictest: "none"},
+	{Prefix: ConfigPrefix + "source-prefix", Credential: true, Merge: Stricter, Strictest: "none"},
+	{Prefix: ConfigPrefix + "trusted-proxy", Credential: true, Merge: RemovalWins},
+	{Prefix: ConfigPrefix, Merge: RemovalWins},
 	{Prefix: ProfilePrefix, Merge: RemovalWins},
+	{Prefix: ZonePrefix, Merge: RemovalWins}, // which nothing removes
 	{Prefix: ReadLease, Merge: LongerIfNone},
 	{Prefix: WarmPrefix},
+	{Prefix: WarmPreparedPrefix},
 	{Prefix: PrewarmPaused},
 	{Prefix: DrainPrefix},
 	{Prefix: RemovedPrefix},
@@ -81,3 +95,5 @@ func CredentialPrefixes() (prefixes []string) {
 func isCredential(name string) bool { return KindOf(name).Credential }
 
 func isSwitch(name string) bool { return KindOf(name).Prefix != "" }
+
+func (s Setting) isConfig() bool { return strings.HasPrefix(s.Name, ConfigPrefix) }

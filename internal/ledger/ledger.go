@@ -5,7 +5,7 @@
 // and every replica then runs that command in Apply. Three invariants hold:
 //
 //   - Replicas that have applied the same entries have the same content.
-//   - A segment's first hash is final. Only its holders may change.
+//   - A segment's first hash is final. Only its holders may change, and it outlasts them all (prune.go).
 //   - A worker's claim is recorded only with valid receipts from two nodes, and only in the Raft term of
 //     its lease.
 //
@@ -43,6 +43,7 @@ type Ledger struct {
 
 	db       store
 	state    atomic.Pointer[state]
+	shares   atomic.Pointer[decodedShares]
 	titles   *titleCache
 	recent   recent
 	coverage coverages
@@ -66,10 +67,13 @@ type Change struct {
 	Saved    []media.Key     // segments that got their record
 	Moved    []media.Key     // segments whose holders changed
 	Titles   []media.TitleID // revisions that were added, changed or deleted, some perhaps twice
+	Altered  []Setting       // those that got another value, with that value, whether or not they count as Settings
 	Boots    bool
 	Settings bool
+	Shares   bool
 	Catalog  bool
 	Deleted  bool
+	Pruned   bool // some copies are no longer needed
 	Restored bool // anything may have changed, and the lists above are empty
 }
 
@@ -81,6 +85,9 @@ func staggered(dir string, usual int) int {
 
 // Open opens the ledger in dir, or makes an empty one. See ErrDamaged.
 func Open(dir string, log *slog.Logger) (*Ledger, error) { return open(vfs.Default, dir, log) }
+
+// OpenOn is Open on a given file system.
+func OpenOn(fs vfs.FS, dir string, log *slog.Logger) (*Ledger, error) { return open(fs, dir, log) }
 
 func open(fs vfs.FS, dir string, log *slog.Logger) (*Ledger, error) {
 	if log == nil {
@@ -142,6 +149,7 @@ func (l *Ledger) reset(s *state) {
 	l.titles.forget(nil, true)
 	l.changes.restart(s.catalogVersion)
 	l.flushed.Store(uint64(s.applied))
+	s.subjects.after = s.applied
 	l.state.Store(s)
 }
 

@@ -79,6 +79,9 @@ func (d *catalogTxn) mergeTitle(incoming merge.Title, list terms, order *merge.O
 	if err != nil {
 		return err
 	}
+	if d.version >= member.Version10 {
+		own.dropDeletedDescription()
+	}
 	m := &titleMerge{catalogTxn: d, own: own, listing: own.listing, current: own.current}
 	if d.version >= member.Version7 {
 		err = m.run(incoming.Upgraded(), order)

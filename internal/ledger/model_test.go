@@ -132,7 +132,7 @@ func FuzzApply(f *testing.F) {
 		twin := fixture{OpenMemory(), t}
 		_, err = twin.Restore(bytes.NewReader(l.snapshot()))
 		require.NoError(t, err)
-		require.Equal(t, l.state.Load(), twin.state.Load())
+		require.Equal(t, durable(l.state.Load()), durable(twin.state.Load()))
 	})
 }
 

@@ -22,10 +22,34 @@ func (l *Ledger) readNamed(name media.TitleID) (*media.Title, bool, error) {
 	if err != nil {
 		return nil, false, err
 	}
-	if track := trackNamed(revision, name); track != nil {
-		return revision.OfTrack(track.Rendition), true, nil
+	track := trackNamed(revision, name)
+	if track == nil {
+		return revision, true, nil
 	}
-	return revision, true, nil
+	own := revision.OfTrack(track.Rendition)
+	if own.Plan.Source != nil && revision.IsRetired() {
+		err = l.poolLocations(own)
+	}
+	return own, err == nil, err
+}
+
+// poolLocations lets a retired revision's track be made from the file of any revision that lists it. Operators erase
+// retired files, and a staged revision may need the track. Subtitles can lie beside a master with other content, which
+// is then no copy, but only where to look for them: every block and every cue is checked in any case.
+func (l *Ledger) poolLocations(own *media.Title) error {
+	pooled := *own.Plan.Source
+	err := eachLiving(l.db, own.ID, func(revision *media.Title) bool {
+		if track := trackNamed(revision, own.ID); track != nil && pooled.Digest != nil {
+			theirs := revision.Plan.OfFile(track.File).Source
+			if !theirs.SameDigest(&pooled) {
+				theirs = &media.Source{Location: theirs.Location, Within: theirs.Within, Fingerprint: pooled.Fingerprint}
+			}
+			pooled = pooled.WithAllOf(theirs)
+		}
+		return true
+	})
+	own.Plan.Source = &pooled
+	return err
 }
 
 // RevisionWith finds the revision under which an operator hears of a track. That is a retired one only if no other

@@ -26,7 +26,7 @@ func (t *txn) decideEachSwitch(e *entry, result *Result) (settings []Setting, _ 
 			return nil, err
 		}
 		if e.Since != 0 && last > e.Since {
-			present := t.settings[s.Name]
+			present := t.settings.get(s.Name)
 			if isCredential(s.Name) { // the entry's other settings were worked out with it
 				result.Overtaken = result.Overtaken || !bytes.Equal(present, s.Value)
 				return nil, nil

@@ -91,12 +91,11 @@ func oldStamp(termID string, index member.LogIndex) merge.Stamp {
 }
 
 // oldCredentialIndexes reads the settings "decided/NAME", which hold the index just before a credential's last decision.
-func oldCredentialIndexes(settings map[string][]byte) map[string]member.LogIndex {
+func oldCredentialIndexes(settings settingTree) map[string]member.LogIndex {
+	const prefix = "decided/"
 	indexes := map[string]member.LogIndex{}
-	for name, value := range settings {
-		if credential, found := strings.CutPrefix(name, "decided/"); found {
-			indexes[credential] = member.LogIndex((&fields{rest: value}).number()) + 1
-		}
+	for s := range settings.under(prefix) {
+		indexes[strings.TrimPrefix(s.Name, prefix)] = member.LogIndex((&fields{rest: s.Value}).number()) + 1
 	}
 	return indexes
 }

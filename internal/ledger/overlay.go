@@ -30,7 +30,7 @@ func ReportsRoom(dir string) bool {
 	return reportsBytes(vfs.Default, dir, roomToOpen.bytes) && reportsFiles(vfs.Default, dir, roomToOpen.files)
 }
 
-// HasRoom reports whether a ledger could open on the disk of dir. It may write, and so hangs if the disk does.
+// HasRoom reports whether a ledger could open on the disk of dir. It writes, and so hangs if the disk does.
 func HasRoom(dir string) bool { return hasRoom(vfs.Default, dir, roomToOpen) }
 
 func reportsBytes(disk vfs.FS, dir string, bytes uint64) bool {
@@ -46,10 +46,10 @@ func reportsFiles(disk vfs.FS, dir string, files uint64) bool {
 	return usage.Files == 0 || usage.Ffree >= files // some file systems have no limit, and give no total
 }
 
-// hasRoom tries a write only if the disk reports little room, since it may keep more back for root, or count wrongly.
+// hasRoom always tries the files, since a quota does not show in what the disk reports. It tries the bytes only if
+// the disk reports few, since it may keep more back for root, or count wrongly.
 func hasRoom(disk vfs.FS, dir string, need room) bool {
-	hasFiles := reportsFiles(disk, dir, need.files) || takesFiles(disk, dir, need.files)
-	if !hasFiles {
+	if !takesFiles(disk, dir, need.files) {
 		return false
 	}
 	return reportsBytes(disk, dir, need.bytes) || takesBytes(disk, dir, need.bytes)
@@ -65,12 +65,13 @@ func takesBytes(disk vfs.FS, dir string, bytes uint64) bool {
 	return errors.Join(err, file.Sync(), file.Close(), disk.Remove(path)) == nil
 }
 
+// takesFiles is false only for want of room. Any other failure, such as a folder that is not there yet, is the caller's to meet.
 func takesFiles(disk vfs.FS, dir string, files uint64) bool {
 	for i := range files {
 		path := disk.PathJoin(dir, fmt.Sprint(probeName, i))
 		file, err := disk.Create(path, vfs.WriteCategoryUnspecified)
 		if err != nil {
-			return false
+			return reportsFiles(disk, dir, files) && !errors.Is(err, unix.ENOSPC) && !errors.Is(err, unix.EDQUOT)
 		}
 		_ = file.Close()                         // it is empty
 		defer func() { _ = disk.Remove(path) }() // the next probe replaces one that stays

@@ -9,8 +9,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
-
-	"github.com/wick-cluster/wick/internal/known"
 )
 
 // fillable is a disk that takes no byte while it is full.
@@ -73,5 +71,5 @@ func TestADiskThatRefusesEveryNewFileCountsAsFull(t *testing.T) {
 		}
 		return nil
 	}))}
-	known.Bug(t, "Should be false", func(t require.TestingT) { require.False(t, hasRoom(disk, "", roomToOpen)) })
+	require.False(t, hasRoom(disk, "", roomToOpen))
 }

@@ -96,7 +96,7 @@ func (c Command) split(weights map[media.TitleID]int) (parts [][]byte) {
 	}
 	groups := max(1+(len(ids)-1)/partTitles, min(1+weight/partWeight, len(ids)))
 	if groups == 1 {
-		if data := encodeEntry(c.Needs(), c.entry()); len(data) <= partBytes || len(ids) <= 1 {
+		if data := encodeEntry(c.needs(), c.entry()); len(data) <= partBytes || len(ids) <= 1 {
 			return [][]byte{data}
 		}
 		groups = 2
@@ -181,6 +181,7 @@ func (r *Result) Add(part *Result) {
 	r.Adopted = append(r.Adopted, part.Adopted...)
 	r.Relocated = append(r.Relocated, part.Relocated...)
 	r.Evicted = append(r.Evicted, part.Evicted...)
+	r.Reassigned = append(r.Reassigned, part.Reassigned...)
 	r.Lost = append(r.Lost, part.Lost...)
 	r.Skipped = append(r.Skipped, part.Skipped...)
 	r.Added += part.Added
@@ -189,4 +190,10 @@ func (r *Result) Add(part *Result) {
 	if r.Refused == "" {
 		r.Refused = part.Refused
 	}
+}
+
+// take gives a field's value, and clears the field.
+func take[T any](field *T) (value T) {
+	value, *field = *field, value
+	return value
 }

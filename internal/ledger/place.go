@@ -4,6 +4,7 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/media"
@@ -133,6 +134,15 @@ func (j *judgement) pins(settings []Setting) error {
 		last, err := j.ledger.Switched(s.Name)
 		if err != nil {
 			return err
+		}
+		if strings.HasPrefix(s.Name, WarmPreparedPrefix) { // a withdrawal decides about this too, but leaves no note of it
+			listed, err := listingOf(j.stored, id)
+			if err != nil {
+				return err
+			}
+			if listed.Availability.Withdrawn {
+				last = max(last, listed.Decided.Withdrawn)
+			}
 		}
 		if last > j.since && !j.agrees(s) {
 			j.lost[id.Base()] = true

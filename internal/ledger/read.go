@@ -6,7 +6,6 @@ import (
 	"maps"
 	"math"
 	"slices"
-	"strings"
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/media"
@@ -40,23 +39,15 @@ func (l *Ledger) Voided(node member.ID) member.LogIndex { return l.state.Load().
 
 // Setting looks up a setting. The value is shared and must not be changed.
 func (l *Ledger) Setting(name string) ([]byte, bool) {
-	value, ok := l.state.Load().settings[name]
-	return value, ok
+	return l.state.Load().settings.lookup(name)
 }
 
 // Settings lists, by name, the settings whose names start with prefix. The values are shared.
 func (l *Ledger) Settings(prefix string) []Setting {
-	var list []Setting
-	for name, value := range l.state.Load().settings {
-		if strings.HasPrefix(name, prefix) {
-			list = append(list, Setting{Name: name, Value: value})
-		}
-	}
-	slices.SortFunc(list, func(a, b Setting) int { return cmp.Compare(a.Name, b.Name) })
-	return list
+	return slices.Collect(l.state.Load().settings.under(prefix))
 }
 
-// Record looks up a segment.
+// Record looks up a saved segment.
 func (l *Ledger) Record(key media.Key) (Record, bool, error) {
 	var saved [1]bool
 	if l.hidden(key.Title) {
@@ -65,6 +56,15 @@ func (l *Ledger) Record(key media.Key) (Record, bool, error) {
 	if l.coverage.fillSaved(key, saved[:]) && !saved[0] {
 		return Record{}, false, nil
 	}
+	r, ok, err := l.storedRecord(key)
+	if r.Facts.Pruned {
+		return Record{}, false, nil
+	}
+	return r, ok, err
+}
+
+// storedRecord gives that of a pruned segment too.
+func (l *Ledger) storedRecord(key media.Key) (Record, bool, error) {
 	if r, ok := l.recent.get(key); ok {
 		return r, true, nil
 	}
@@ -82,7 +82,7 @@ func lookup[T any](db reader, key []byte, parse func([]byte) (T, error)) (v T, o
 	return v, ok, nil
 }
 
-// Saved says which of count segments, from first onward, have a record.
+// Saved says which of count segments, from first onward, are saved.
 func (l *Ledger) Saved(first media.Key, count uint32) ([]bool, error) {
 	saved := make([]bool, count)
 	if l.hidden(first.Title) || l.coverage.fillSaved(first, saved) {
@@ -91,7 +91,9 @@ func (l *Ledger) Saved(first media.Key, count uint32) ([]bool, error) {
 	l.cacheCoverage(first.Title)
 	l.recent.fillSaved(first, saved)
 	end := first.At(first.Index + min(count, math.MaxUint32-first.Index))
-	err := l.eachStored(first, end, func(_ media.Rendition, index uint32) { saved[index-first.Index] = true })
+	err := l.eachStored(first, end, func(_ media.Rendition, index uint32, isPruned bool) {
+		saved[index-first.Index] = saved[index-first.Index] || !isPruned
+	})
 	if err != nil {
 		return nil, fmt.Errorf("read segments from %s/%d: %w", first.Title, first.Index, err)
 	}
@@ -107,11 +109,11 @@ func (l *Ledger) cacheCoverage(id media.TitleID) {
 }
 
 // eachStored visits the segments of one title that the store has, from first up to end.
-func (l *Ledger) eachStored(first, end media.Key, visit func(media.Rendition, uint32)) error {
-	return each(l.db, appendRecordKey(nil, first), appendRecordKey(nil, end), func(key, _ []byte) (bool, error) {
+func (l *Ledger) eachStored(first, end media.Key, visit func(_ media.Rendition, index uint32, isPruned bool)) error {
+	return each(l.db, appendRecordKey(nil, first), appendRecordKey(nil, end), func(key, value []byte) (bool, error) {
 		title, r, index, err := splitRecordKey(key)
 		if err == nil && string(title) == string(first.Title) {
-			visit(r, index)
+			visit(r, index, isPrunedRecord(value))
 		}
 		return true, err
 	})
@@ -128,7 +130,7 @@ func (l *Ledger) EachRecord(id media.TitleID, visit func(media.Key, Record)) err
 		_, r, index, badKey := splitRecordKey(stored)
 		record, err := parseRecord(value)
 		key := media.Key{Title: id, Rendition: r, Index: index}
-		if _, newer := recent[key]; !newer && err == nil && badKey == nil {
+		if _, newer := recent[key]; !newer && err == nil && badKey == nil && !record.Facts.Pruned {
 			visit(key, record)
 		}
 		return true, cmp.Or(badKey, err)
@@ -137,7 +139,9 @@ func (l *Ledger) EachRecord(id media.TitleID, visit func(media.Key, Record)) err
 		return fmt.Errorf("read the segments of %s: %w", id, err)
 	}
 	for key, record := range recent {
-		visit(key, record)
+		if !record.Facts.Pruned {
+			visit(key, record)
+		}
 	}
 	return nil
 }
@@ -146,6 +150,11 @@ func (l *Ledger) EachRecord(id media.TitleID, visit func(media.Key, Record)) err
 // the first, until visit returns false. It holds nothing while visit runs, so visit may be slow,
 // and records that change meanwhile may be seen in either state.
 func (l *Ledger) Scan(after *media.Key, visit func(media.Key, Record) bool) error {
+	return l.ScanHashes(after, func(key media.Key, r Record) bool { return r.Facts.Pruned || visit(key, r) })
+}
+
+// ScanHashes is Scan with the pruned segments too.
+func (l *Ledger) ScanHashes(after *media.Key, visit func(media.Key, Record) bool) error {
 	type item struct {
 		key    media.Key
 		record Record

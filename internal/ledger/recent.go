@@ -30,12 +30,13 @@ func (r *recent) get(key media.Key) (Record, bool) {
 	return record, ok
 }
 
-// fillSaved sets saved[i] if the segment i places after first is here.
+// fillSaved sets saved[i] if the segment i places after first is here, and saved.
 func (r *recent) fillSaved(first media.Key, saved []bool) {
 	r.mu.RLock()
 	defer r.mu.RUnlock()
 	for i := range saved {
-		_, saved[i] = r.records[first.At(first.Index+uint32(i))]
+		record, ok := r.records[first.At(first.Index+uint32(i))]
+		saved[i] = ok && !record.Facts.Pruned
 	}
 }
 

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"errors"
 	"slices"
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
@@ -15,6 +16,8 @@ type Relocation struct {
 	// any file of any of the title's revisions.
 	From *media.Source `cbor:"2,keyasint,omitempty"`
 	To   media.Source  `cbor:"3,keyasint"`
+	// Note, in place of those two, adds to what the ledger keeps of a restricted or deleted title's files.
+	Note *media.FileID `cbor:"4,keyasint,omitempty"`
 }
 
 // withoutRecipes keeps what can be large, and is not read, out of the log.
@@ -55,6 +58,7 @@ func (d *catalogTxn) relocate(id media.TitleID, relocations []Relocation) (verdi
 		return nil, err
 	}
 	overtaken := d.yieldsAlone(listed.Decided.Media)
+	var notes []media.FileID
 	err = d.moveFiles(id, func(title *lineage) {
 		for _, r := range relocations {
 			source := title.sourceOf(r.ID)
@@ -62,6 +66,8 @@ func (d *catalogTxn) relocate(id media.TitleID, relocations []Relocation) (verdi
 				source = r.From
 			}
 			switch {
+			case r.Note != nil:
+				verdicts, notes = append(verdicts, Accepted), append(notes, *r.Note)
 			case source == nil:
 				verdicts = append(verdicts, Unknown)
 			case overtaken, r.From != nil && !r.From.SameRecord(source):
@@ -72,6 +78,10 @@ func (d *catalogTxn) relocate(id media.TitleID, relocations []Relocation) (verdi
 			}
 		}
 	})
+	if err == nil && d.version >= member.Version10 && listed.Availability != (media.Availability{}) {
+		err = d.restrictFiles(id) // an edit at its new place must not pass for a new film
+	}
+	err = errors.Join(err, d.addRestrictedFiles(id, notes))
 	if d.since == 0 {
 		return verdicts, err
 	}
@@ -84,4 +94,26 @@ func (d *catalogTxn) relocate(id media.TitleID, relocations []Relocation) (verdi
 		d.writeListing(id, listed)
 	}
 	return verdicts, err
+}
+
+// hasFilesOfVersion10 reports whether a command gives a file several locations, or notes more of one than its hashes.
+func (c Command) hasFilesOfVersion10() bool {
+	hasCopies := func(s *media.Source) bool { return s != nil && len(s.Copies) > 0 }
+	if slices.ContainsFunc(c.Relocate, func(r Relocation) bool { return r.Note != nil || hasCopies(r.From) || hasCopies(&r.To) }) {
+		return true
+	}
+	for i := 0; c.Merge != nil && i < len(c.Merge.Titles); i++ {
+		if slices.ContainsFunc(c.Merge.Titles[i].RestrictedFiles, func(file media.FileID) bool { return !file.OnlyHashes() }) {
+			return true
+		}
+		for _, revision := range c.Merge.Titles[i].Revisions {
+			for _, decision := range revision.Plan {
+				plan, _ := DecodePlan(decision.Value) // the merge refuses one that can't be read
+				if slices.ContainsFunc(plan.Sources(), hasCopies) {
+					return true
+				}
+			}
+		}
+	}
+	return false
 }

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"strings"
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/ledger/legacy"
@@ -56,7 +55,7 @@ func decodeOldEntry(version member.Version, data []byte) (*entry, error) {
 
 // holdsOld reports whether an old entry's own conditions are met.
 func (l *Ledger) holdsOld(old *oldEntry) (bool, error) {
-	if l.Has(member.Version5) { // it was on its way when the version rose, and its sender will work it out again
+	if l.Version() >= member.Version5 { // it was on its way when the version rose, and its sender will work it out again
 		return old.IsEmpty(), nil
 	}
 	for _, tally := range old.IfSaved {
@@ -103,14 +102,7 @@ func (t *txn) runOld(e *entry, result *Result) error {
 
 // isFromBeforeRelease4 reports whether no node of 0.4 has started in this log. Each notes its folder with its boot,
 // which no earlier build did.
-func (l *Ledger) isFromBeforeRelease4() bool {
-	for name := range l.state.Load().settings {
-		if strings.HasPrefix(name, "folder/") {
-			return false
-		}
-	}
-	return true
-}
+func (l *Ledger) isFromBeforeRelease4() bool { return len(l.Settings("folder/")) == 0 }
 
 func (t *txn) changeOldCatalog(changes *legacy.Changes, result *Result) error {
 	if !changes.ChangesCatalog() {
@@ -170,7 +162,7 @@ func (t *txn) decideOldSwitches(old *oldEntry, result *Result) (titleState []Set
 			return nil, err
 		}
 		lastDecided := member.LogIndex((&fields{rest: value}).number())
-		isOn, turnsOn := len(t.settings[s.Name]) > 0, len(s.Value) > 0
+		isOn, turnsOn := len(t.settings.get(s.Name)) > 0, len(s.Value) > 0
 		if lastDecided <= old.Since {
 			t.batch.set(key, appendNumbers(nil, uint64(t.applied)))
 			titleState = append(titleState, s)

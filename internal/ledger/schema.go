@@ -16,6 +16,7 @@ const (
 	spaceAiring     = 'A' // catalogue id -> airExceptions
 	spaceFiles      = 'F' // catalogue id -> the ids of its deleted revisions' files
 	spaceName       = 'N' // a decision's number -> the first eight bytes of its nonce, once that has left the ring
+	spaceOpened     = 'O' // catalogue id -> the index from which it counts as idle
 	spaceTally      = 'a' // the one tally, which starts with the cluster's version
 	spaceBoot       = 'b' // node -> boot, index of its note, index voided
 	spaceSetting    = 'c' // name -> value
@@ -156,6 +157,28 @@ func parseRecord(value []byte) (Record, error) {
 		r.Holders = append(r.Holders, holder)
 	}
 	return r, f.err
+}
+
+// skimRecord is parseRecord for a scan of millions. It takes no memory, and leaves the facts encoded.
+func skimRecord(value []byte) (size uint32, holders int, facts []byte, _ error) {
+	f := fields{rest: value}
+	f.bytes(uint64(len(media.Digest{})))
+	size = uint32(f.number())
+	f.number() // the epoch
+	for len(f.rest) > 0 && member.ID(f.number()) != member.None {
+		holders++
+	}
+	return size, holders, f.rest, f.err
+}
+
+// isPrunedRecord takes a damaged record for a saved one, so that whoever reads it meets the error.
+func isPrunedRecord(value []byte) bool {
+	_, holders, encoded, err := skimRecord(value)
+	if holders > 0 || err != nil {
+		return false
+	}
+	var facts Facts
+	return decode(encoded, &facts) == nil && facts.Pruned
 }
 
 func withFacts(r Record, encoded []byte) (Record, error) {

@@ -2,8 +2,8 @@ package ledger
 
 import "github.com/wick-cluster/wick/internal/media"
 
-// A recovery can lose titles whose evicted segments are still in the archive. While it has any such, a setting
-// holds the CatalogVersion for whose tracks the archive has been searched.
+// A recovery can lose titles whose evicted segments are still in the archive. While it has any such, or may have
+// since a cold start, a setting holds the CatalogVersion for whose tracks the archive has been searched.
 
 const searchedName = "archive-searched"
 
@@ -24,14 +24,13 @@ func (l *Ledger) ArchiveIsUnsearched() bool {
 	return stored.Value != nil && through < l.CatalogVersion()
 }
 
-// HasEvicted reports whether some segment of a track is recorded as evicted. A failed read counts as no, and so
-// may an eviction of the last moments.
-func (l *Ledger) HasEvicted(name media.TitleID) (found bool) {
+// HasRecords reports whether some segment of a track has a record. A failed read counts as no, and so may a save of
+// the last moments.
+func (l *Ledger) HasRecords(name media.TitleID) (found bool) {
 	first, end := allOf(name)
-	_ = each(l.db, appendRecordKey(nil, first), appendRecordKey(nil, end), func(_, value []byte) (bool, error) {
-		record, err := parseRecord(value)
-		found = err == nil && record.Evicted()
-		return !found, err
+	_ = each(l.db, appendRecordKey(nil, first), appendRecordKey(nil, end), func(_, _ []byte) (bool, error) {
+		found = true
+		return false, nil
 	})
 	return found
 }

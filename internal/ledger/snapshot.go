@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -10,6 +11,7 @@ import (
 	"sync"
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
+	"github.com/wick-cluster/wick/internal/media"
 )
 
 // A snapshot is every pair of the store in order, so two replicas at one index give the same bytes
@@ -39,6 +41,12 @@ var ErrBadSnapshot = errors.New("bad snapshot")
 type badSnapshot struct{ error }
 
 func (b badSnapshot) Unwrap() []error { return []error{b.error, ErrBadSnapshot} }
+
+// recordOnDisk is about what a segment's record takes, as measured in ledgers of 5 and 22 million.
+const recordOnDisk = 65
+
+// SnapshotSize estimates the bytes of a snapshot. In a large ledger, nearly all are records.
+func (l *Ledger) SnapshotSize() int { return int(l.Records()) * recordOnDisk }
 
 // Snapshot streams the ledger as of the returned index, while entries go on being applied.
 // The caller must close the stream.
@@ -129,12 +137,48 @@ func (r *snapshotReader) Close() error {
 // Restore replaces the ledger with a snapshot, atomically and durably, and returns its index.
 // Readers see the old content until then. A damaged or short snapshot changes nothing.
 // Restore reads no further than the snapshot's end.
-func (l *Ledger) Restore(r io.Reader) (member.LogIndex, error) {
+func (l *Ledger) Restore(r io.Reader) (member.LogIndex, error) { return l.restore(r, true) }
+
+// RestoreWithoutRecords is Restore for a ledger that is only read, and whose records ScanSnapshot gives.
+func (l *Ledger) RestoreWithoutRecords(r io.Reader) error {
+	_, err := l.restore(r, false)
+	return err
+}
+
+var errEnough = errors.New("the visitor has had enough")
+
+// ScanSnapshot is ScanHashes for the snapshot that the ledger was restored from.
+func (l *Ledger) ScanSnapshot(r io.Reader, visit func(media.Key, Record) bool) error {
+	var id media.TitleID
+	err := readSnapshot(r, func(key, value []byte) error {
+		if key[0] != spaceRecord {
+			return nil
+		}
+		title, rendition, index, badKey := splitRecordKey(key)
+		if string(title) != string(id) {
+			id = media.TitleID(title)
+		}
+		record, err := parseRecord(value)
+		if badKey == nil && err == nil && !l.hidden(id) && !visit(media.Key{Title: id, Rendition: rendition, Index: index}, record) {
+			return errEnough
+		}
+		return cmp.Or(badKey, err)
+	})
+	if errors.Is(err, errEnough) {
+		return nil
+	}
+	return err
+}
+
+func (l *Ledger) restore(r io.Reader, withRecords bool) (member.LogIndex, error) {
 	l.writing.Lock()
 	defer l.writing.Unlock()
 	s := newState()
 	err := l.db.replace(func(put func(key, value []byte) error) error {
 		return readSnapshot(r, func(key, value []byte) error {
+			if key[0] == spaceRecord && !withRecords {
+				return nil
+			}
 			if err := s.absorb(key, value); err != nil {
 				return err
 			}

@@ -91,7 +91,7 @@ func TestFlushAndRestoreSurviveAPowerCut(t *testing.T) {
 	back := crash(t, fs)
 	assert.Equal(t, index, back.Applied())
 	assert.Equal(t, flushed, back.snapshot())
-	assert.Equal(t, state, back.state.Load())
+	assert.Equal(t, durable(state), durable(back.state.Load()))
 	back.claim(claim(film(1), "only in the log", 1, 2))
 	assert.Equal(t, f.snapshot(), back.snapshot(), "replaying the log gives the same ledger")
 

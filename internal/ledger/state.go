@@ -14,7 +14,8 @@ import (
 type state struct {
 	tally
 	boots    map[member.ID]bootEntry
-	settings map[string][]byte
+	settings settingTree
+	subjects subjectLog
 	erasing  map[media.TitleID]struct{}
 	staged   map[string]StagedChange
 
@@ -47,7 +48,7 @@ type holding struct {
 func newState() *state {
 	return &state{
 		tally: tally{version: member.Version1}, staged: map[string]StagedChange{},
-		boots: map[member.ID]bootEntry{}, settings: map[string][]byte{}, erasing: map[media.TitleID]struct{}{},
+		boots: map[member.ID]bootEntry{}, settings: newSettingTree(), erasing: map[media.TitleID]struct{}{},
 	}
 }
 
@@ -62,6 +63,17 @@ func (t *tally) count(node member.ID) *uint64 {
 		t.held = slices.Insert(t.held, i, holding{node: node})
 	}
 	return &t.held[i].records
+}
+
+// countHolders adds a record's holders to the totals, or takes them out. A prepared segment's copies beyond the
+// second are also counted under member.None, so that the totals still show how many records have no holder.
+func (t *tally) countHolders(r media.Rendition, holders []member.ID, change int) {
+	for _, n := range holders {
+		*t.count(n) += uint64(change)
+	}
+	if extra := len(holders) - minCopies; extra > 0 && r.IsPrepared() {
+		*t.count(member.None) += uint64(change * extra)
+	}
 }
 
 func (t *tally) encodeTally() []byte {
@@ -98,7 +110,7 @@ func (s *state) absorb(key, value []byte) error {
 		node := member.ID(binary.BigEndian.Uint32(key[1:]))
 		s.boots[node] = bootEntry{member.Boot(f.number()), member.LogIndex(f.number()), member.LogIndex(f.number())}
 	case spaceSetting:
-		s.settings[string(key[1:])] = append([]byte{}, value...)
+		s.settings.put(Setting{Name: string(key[1:]), Value: append([]byte{}, value...)})
 	case spaceCounts:
 		s.deletions, s.nonces = f.number(), f.number()
 	case spaceErasing:

@@ -27,12 +27,14 @@ func switchKey(name string) []byte { return append([]byte{spaceSwitch}, name...)
 
 // Switched is the index at which a switch was last decided, or zero.
 func (l *Ledger) Switched(name string) (member.LogIndex, error) {
-	at, _, err := lookup(l.db, switchKey(name), func(value []byte) (member.LogIndex, error) {
-		f := fields{rest: value}
-		at := member.LogIndex(f.number())
-		return at, f.err
-	})
+	at, _, err := lookup(l.db, switchKey(name), parseIndex)
 	return at, err
+}
+
+func parseIndex(value []byte) (member.LogIndex, error) {
+	f := fields{rest: value}
+	at := member.LogIndex(f.number())
+	return at, f.err
 }
 
 // decideSwitches gives those of an entry's settings that are to be written. They were worked out together, so
@@ -66,7 +68,9 @@ func (t *txn) decideSwitches(e *entry, result *Result) (settings []Setting, _ er
 		isDecision := e.Since != 0 && isSwitch(s.Name)
 		if isDecision || isCredential(s.Name) {
 			t.noteSwitched(s.Name)
-			t.noteSwitched(decidedTogether(s.Name))
+			if together := decidedTogether(s.Name); together != s.Name {
+				t.noteSwitched(together)
+			}
 		}
 	}
 	return settings, nil
@@ -91,7 +95,7 @@ func decidedTogether(name string) string {
 
 // agrees reports whether a switch stands as a setting would have it. Two pins agree, whatever their times.
 func (t *txn) agrees(s Setting) bool {
-	present := t.settings[s.Name]
+	present := t.settings.get(s.Name)
 	if pinnedBy(s) != "" {
 		return (len(present) > 0) == (len(s.Value) > 0)
 	}
@@ -100,20 +104,29 @@ func (t *txn) agrees(s Setting) bool {
 
 // pinnedBy is the revision that a setting pins or unpins. It is empty for any other setting.
 func pinnedBy(s Setting) media.TitleID {
-	if id, isPin := strings.CutPrefix(s.Name, WarmPrefix); isPin {
-		return media.TitleID(id)
+	for _, prefix := range [...]string{WarmPrefix, WarmPreparedPrefix} {
+		if id, isPin := strings.CutPrefix(s.Name, prefix); isPin {
+			return media.TitleID(id)
+		}
 	}
 	return ""
 }
 
 func (t *txn) noteSwitched(name string) {
 	t.batch.set(switchKey(name), appendNumbers(nil, uint64(t.applied)))
+	if strings.HasPrefix(name, RevokedSubjectPrefix) {
+		t.subjects.entries = append(t.subjects.entries, loggedSubject{t.applied, name})
+	}
 }
 
-// unpin takes away a revision's pin, if it has one.
+// unpin takes away a revision's pins, if it has any.
 func (d *catalogTxn) unpin(id media.TitleID) {
-	name := WarmPrefix + string(id)
-	if _, pinned := d.settings[name]; pinned {
+	d.dropPin(WarmPrefix + string(id))
+	d.dropPin(WarmPreparedPrefix + string(id))
+}
+
+func (d *catalogTxn) dropPin(name string) {
+	if _, pinned := d.settings.lookup(name); pinned {
 		d.pins = append(d.pins, Setting{Name: name})
 	}
 }
@@ -129,7 +142,7 @@ func (d *catalogTxn) unpinWithdrawn(current media.TitleID) {
 // movePin pins a new revision in place of those before it. It goes ahead of the pins that operators have set.
 func (d *catalogTxn) movePin(current media.TitleID) {
 	for revision := 1; revision < current.Revision(); revision++ {
-		d.unpin(current.At(revision))
+		d.dropPin(WarmPrefix + string(current.At(revision)))
 	}
 	order := binary.BigEndian.AppendUint64(nil, uint64(d.applied))
 	d.pins = append(d.pins, Setting{Name: WarmPrefix + string(current), Value: order})

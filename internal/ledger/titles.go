@@ -184,14 +184,21 @@ func (t *storedTitle) title(id media.TitleID, listed listing) (*media.Title, err
 // then by id, starting after the given one or at the top. A walk that a change of the catalogue
 // interrupts may miss or repeat the titles that changed; CatalogVersion tells.
 func (l *Ledger) TitlesByPopularity(after *media.Title, limit int) ([]*media.Title, error) {
-	return l.titlePage(rankAfter(after), rankPrefixLen, limit)
+	return l.TitlesAmong(anyTitle, after, limit)
 }
+
+// TitlesAmong is TitlesByPopularity for a part of the catalogue. It decodes no other title.
+func (l *Ledger) TitlesAmong(wanted func(media.TitleID) bool, after *media.Title, limit int) ([]*media.Title, error) {
+	return l.titlePage(rankAfter(after), rankPrefixLen, limit, wanted)
+}
+
+func anyTitle(media.TitleID) bool { return true }
 
 // EachTitle visits every revision of every title in order of id, until visit returns false. It
 // holds nothing while visit runs.
 func (l *Ledger) EachTitle(visit func(*media.Title) bool) error {
 	for lo := []byte{spaceTitle}; ; {
-		page, err := l.titlePage(lo, 1, scanPage)
+		page, err := l.titlePage(lo, 1, scanPage, anyTitle)
 		for _, t := range page {
 			if !visit(t) {
 				return nil
@@ -206,7 +213,7 @@ func (l *Ledger) EachTitle(visit func(*media.Title) bool) error {
 
 // titlePage reads the titles whose ids end the keys of a space, from lo onward. It goes past the
 // cache, which a walk would empty.
-func (l *Ledger) titlePage(lo []byte, prefixLen, limit int) (page []*media.Title, err error) {
+func (l *Ledger) titlePage(lo []byte, prefixLen, limit int, wanted func(media.TitleID) bool) (page []*media.Title, err error) {
 	if limit <= 0 {
 		return nil, nil
 	}
@@ -214,7 +221,11 @@ func (l *Ledger) titlePage(lo []byte, prefixLen, limit int) (page []*media.Title
 		if len(key) <= prefixLen {
 			return false, errCorrupt
 		}
-		t, ok, err := l.readTitle(media.TitleID(key[prefixLen:]))
+		id := media.TitleID(key[prefixLen:])
+		if !wanted(id) {
+			return true, nil
+		}
+		t, ok, err := l.readTitle(id)
 		// A title that has left this place meanwhile would send the walk on from its new one.
 		moved := ok && lo[0] == spaceRank && !bytes.Equal(key, appendRankKey(nil, t.Popularity, t.ID))
 		if ok && !moved {

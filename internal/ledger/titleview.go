@@ -158,6 +158,20 @@ func (t *titleView) readMedia(db reader) error {
 	return nil
 }
 
+// dropDeletedDescription mends a title that was undeleted before cluster version 9. What a merge had kept of the
+// deleted title then stayed as the standing name and popularity, though the new one has others.
+func (t *titleView) dropDeletedDescription() {
+	if t.current == nil || len(t.Tombstones) == 0 {
+		return
+	}
+	if !t.Name.Has(t.current.Name) {
+		t.Name = decidedWith(t.Current, t.current.Name)
+	}
+	if !t.Popularity.Has(t.current.Popularity) {
+		t.Popularity = decidedWith(t.Current, t.current.Popularity)
+	}
+}
+
 // decidedWith gives a value the stamps of other decisions, or the zero stamp if there are none.
 func decidedWith[T comparable](others merge.Value[merge.Content], value T) merge.Value[T] {
 	decisions := merge.Decided(merge.Stamp{}, value)

@@ -5,18 +5,17 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
-	"github.com/wick-cluster/wick/internal/ledger/legacy"
-	"github.com/wick-cluster/wick/internal/ledger/merge"
 	"github.com/wick-cluster/wick/internal/sleep"
 )
 
-// Until the cluster's version rises, some members run an older program, and would stop at an entry of
-// today's version. So a node then writes the cluster's version. Under version 4 it writes only what can't wait:
-// records, boots, settings, withdrawals and what is learnt of a source. Under a later one it writes whatever
-// that version can express. Any other command fails with ErrUpgrading.
+// Until the cluster's version rises, some members run the last release, and would stop at an entry of this program's
+// version. So a node then writes entries of the cluster's version, and only those that the last release applies as it
+// does itself. A still older ledger is only read: it takes the notes of boots, and rises once a majority has written one.
+// Any other command fails with ErrUpgrading.
 
 // ErrUpgrading refuses a change that has to wait for the end of an upgrade. Nothing was done.
 var ErrUpgrading = errors.New(`the cluster is being upgraded, and until then takes only withdrawals, revocations, restarts, drains and removals: ` +
@@ -28,15 +27,16 @@ const (
 	upgradePoll     = 10 * time.Millisecond
 )
 
-// Has reports whether the cluster has reached a version. Until then, a node sends nothing that came with it.
-func (l *Ledger) Has(version member.Version) bool { return l.Version() >= version }
+// Upgraded reports whether the cluster has this program's version. Until then, a node sends nothing that came with it.
+func (l *Ledger) Upgraded() bool { return l.Version() >= member.Newest }
 
-// Upgraded reports whether the cluster has this program's version.
-func (l *Ledger) Upgraded() bool { return l.Has(member.Newest) }
+// TooOld reports whether the ledger is from before the last release, or has no entry yet. A node neither
+// serves nor works from such a ledger, so nothing outside this package needs to know what older versions lacked.
+func (l *Ledger) TooOld() bool { return l.Version() < member.Previous }
 
-// AwaitVersion returns nil once the cluster has reached a version, or soon fails with ErrUpgrading.
-func (l *Ledger) AwaitVersion(ctx context.Context, version member.Version) error {
-	for began := time.Now(); !l.Has(version); {
+// AwaitUpgrade returns nil once the cluster has this program's version, or soon fails with ErrUpgrading.
+func (l *Ledger) AwaitUpgrade(ctx context.Context) error {
+	for began := time.Now(); !l.Upgraded(); {
 		if time.Since(began) > upgradePatience || !sleep.For(ctx, upgradePoll) {
 			return ErrUpgrading
 		}
@@ -44,76 +44,45 @@ func (l *Ledger) AwaitVersion(ctx context.Context, version member.Version) error
 	return nil
 }
 
+// Admits reports whether every member can apply the command.
+func (l *Ledger) Admits(c Command) bool { return l.Version() >= c.needs() }
+
 // Encode gives the bytes of a command that every member can apply, or fails with ErrUpgrading.
-// A command with only records, boots and settings never fails.
 func (l *Ledger) Encode(c Command) ([]byte, error) {
 	version := l.Version()
-	if version >= c.Needs() {
+	if version >= c.needs() {
 		return encodeEntry(version, c.entry()), nil
 	}
-	if version >= member.Version5 {
+	// Every version from 2 on has these fields under the same numbers.
+	note := Command{Boots: c.Boots, Settings: c.Settings, Nonce: c.Nonce}
+	if len(c.Boots) == 0 || c.needs() > member.Previous || !sameEncoding(c, note) {
 		return nil, ErrUpgrading
 	}
-	old, fits := oldForm(c)
-	if !fits {
-		return nil, ErrUpgrading
-	}
-	// A still older ledger is raised once a majority has noted its boot. No entry may raise it before.
-	version = max(version, member.Version2)
-	if version < member.Previous {
-		if !old.IsEmpty() || len(old.If) > 0 {
-			return nil, ErrUpgrading
-		}
-	}
-	return encodeEntry(version, old), nil
+	return encodeEntry(max(version, member.Version2), note.entry()), nil
 }
 
-// Needs is the lowest version, from 5 on, whose nodes read the command and those that follow it as this program does.
-func (c Command) Needs() member.Version {
-	version := member.Version5
-	if len(c.Titles) > 0 { // they may have this program's recipe
-		version = member.Version9
-	}
-	if c.Requires != 0 || len(c.IfFewer) > 0 || c.Growth != nil {
-		version = max(version, member.Version7)
-	}
-	hasFieldsOfVersion7 := func(t merge.Title) bool { return len(t.RestrictedFiles) > 0 || t.KnowsStaging() }
-	if c.Merge != nil && slices.ContainsFunc(c.Merge.Titles, hasFieldsOfVersion7) {
-		version = max(version, member.Version7)
-	}
-	for _, next := range c.Then {
-		version = max(version, next.Needs())
-	}
-	return version
+// isNew reports whether a node of the last release would misread the command, or apply it differently.
+// Each field that this release adds to a command has a line here.
+func (c Command) isNew() bool {
+	return c.AfterUpgrade ||
+		len(c.Reassign) > 0 ||
+		len(c.Prune) > 0 || slices.ContainsFunc(c.Adopt, func(a Adoption) bool { return a.Record.Facts.Pruned }) ||
+		c.Shares != nil || c.Authority != nil ||
+		c.hasFilesOfVersion10() ||
+		slices.ContainsFunc(c.Settings, func(s Setting) bool { return strings.HasPrefix(s.Name, WarmPreparedPrefix) }) ||
+		slices.ContainsFunc(c.Claims, func(claim Claim) bool { return claim.Key.Rendition.IsPrepared() }) ||
+		slices.ContainsFunc(c.Adopt, func(a Adoption) bool { return a.Key.Rendition.IsPrepared() }) ||
+		slices.ContainsFunc(c.Settings, Setting.isConfig) ||
+		slices.ContainsFunc(c.Delete, Deletion.hasNote) ||
+		len(c.Titles) > 0 // they may have this program's recipe
 }
 
-// oldForm moves the parts of a command that can't wait into an old entry, and reports whether that left nothing.
-func oldForm(c Command) (old *oldEntry, fits bool) {
-	claims := Command{Claims: take(&c.Claims)}.entry()
-	old = &oldEntry{
-		Claims: claims.Claims, Checksums: claims.Checksums, Moves: take(&c.Moves), Adopt: take(&c.Adopt), Evict: take(&c.Evict),
-		Erase: take(&c.Erase), Boots: take(&c.Boots), Voids: take(&c.Voids), Settings: take(&c.Settings), If: take(&c.If), Nonce: take(&c.Nonce),
+// needs is the lowest version whose nodes read the command, and those that follow it, as this program does.
+func (c Command) needs() member.Version {
+	if c.isNew() || slices.ContainsFunc(c.Then, func(next Command) bool { return next.needs() > member.Previous }) {
+		return member.Newest
 	}
-	old.Since = take(&c.Since)
-	for _, edit := range take(&c.Edits) {
-		withdrawal := Edit{ID: edit.ID, Withdrawn: new(true)}
-		if !sameEncoding(edit, withdrawal) {
-			return nil, false
-		}
-		old.Edits = append(old.Edits, legacy.Edit{ID: edit.ID, Withdrawn: withdrawal.Withdrawn})
-	}
-	// A title that an earlier release left without a digest makes no new segment until that is recorded.
-	for _, r := range take(&c.Relocate) {
-		r = r.withoutRecipes()
-		old.Relocate = append(old.Relocate, legacy.Relocation{ID: r.ID, From: (*legacy.Source)(r.From), To: legacy.Source(r.To)})
-	}
-	return old, sameEncoding(c.entry(), Command{}.entry())
-}
-
-// take gives a field's value, and clears the field.
-func take[T any](field *T) (value T) {
-	value, *field = *field, value
-	return value
+	return member.Previous
 }
 
 func sameEncoding(a, b any) bool {

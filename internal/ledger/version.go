@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
 )
@@ -35,7 +34,7 @@ func (l *Ledger) Version() member.Version { return l.state.Load().version }
 // Reads is the highest version that a node is known to read, and at least the cluster's.
 func (l *Ledger) Reads(node member.ID) member.Version {
 	s := l.state.Load()
-	if said := s.settings[readsName(node, s.boots[node].boot)]; len(said) == 1 {
+	if said := s.settings.get(readsName(node, s.boots[node].boot)); len(said) == 1 {
 		return max(s.version, member.Version(said[0]))
 	}
 	return s.version
@@ -56,7 +55,7 @@ func (l *Ledger) MayRaise(self member.ID, members []member.Member) bool {
 			older++
 		}
 	}
-	if l.Version() < member.Previous {
+	if l.TooOld() {
 		return 2*older < len(members) || older == 0
 	}
 	return older == 0
@@ -86,9 +85,9 @@ func (t *txn) forgetReads() {
 		return
 	}
 	var spent []Setting
-	for name, said := range t.settings {
-		if strings.HasPrefix(name, readsPrefix) && bytes.Compare(said, []byte{byte(t.version)}) <= 0 {
-			spent = append(spent, Setting{Name: name})
+	for said := range t.settings.under(readsPrefix) {
+		if bytes.Compare(said.Value, []byte{byte(t.version)}) <= 0 {
+			spent = append(spent, Setting{Name: said.Name})
 		}
 	}
 	t.changeSettings(spent)

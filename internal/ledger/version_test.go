@@ -34,7 +34,7 @@ func TestAClaimKeepsItsChecksum(t *testing.T) {
 
 func TestOnlyAnUpgradedMajorityMayRaiseTheVersionWithoutADeadMember(t *testing.T) {
 	l, members := OpenMemory(), []member.Member{{ID: 1}, {ID: 2}, {ID: 3}}
-	apply := func(c Command) { must(l.Apply(l.Applied()+1, term, encodeEntry(member.Version6, c.entry()))) }
+	apply := func(c Command) { must(l.Apply(l.Applied()+1, term, encodeEntry(member.Previous, c.entry()))) }
 	mayRaise := func(lastUp member.ID) bool {
 		return l.MayRaise(1, l.WithoutDeadMinority(members, func(id member.ID) bool { return id <= lastUp }))
 	}
@@ -47,11 +47,11 @@ func TestOnlyAnUpgradedMajorityMayRaiseTheVersionWithoutADeadMember(t *testing.T
 }
 
 func TestTheVersionRisesAndIsKept(t *testing.T) {
-	f := oldCluster(t, member.Previous)
+	f := oldCluster(t, member.Version4)
 	note, err := f.Encode(f.NoteBoot(1, 501))
 	require.NoError(t, err)
 	f.raw(note)
-	require.Equal(t, member.Previous, f.Version(), "an older node must be able to apply the note")
+	require.Equal(t, member.Version4, f.Version(), "an older node must be able to apply the note")
 	f.raw(encodeEntry(member.Version5, Command{}.entry()))
 	require.Equal(t, member.Newest, f.Reads(1), "a rise to less than a node reads forgets nothing")
 

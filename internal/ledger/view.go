@@ -20,10 +20,11 @@ type View struct {
 
 	terms    terms
 	nonces   uint64
-	settings map[string][]byte
+	settings settingTree
+	subjects subjectLog
 	db       sweep
 	walks    sweep // further cursors, for listing keys
-	switches sweepPastPins
+	switches switchCursors
 }
 
 // View must be closed.
@@ -31,7 +32,7 @@ func (l *Ledger) View() (_ *View, err error) {
 	l.writing.Lock() // so that all cursors show the same entry
 	defer l.writing.Unlock()
 	s := l.state.Load()
-	v := &View{CatalogVersion: s.catalogVersion, Version: s.version, nonces: s.nonces, settings: s.settings}
+	v := &View{CatalogVersion: s.catalogVersion, Version: s.version, nonces: s.nonces, settings: s.settings, subjects: s.subjects}
 	v.terms, err = l.termsOrStandIn()
 	if err != nil {
 		return nil, err
@@ -49,39 +50,47 @@ func (l *Ledger) View() (_ *View, err error) {
 	if err != nil {
 		return nil, errors.Join(err, v.db.close())
 	}
-	v.switches, err = newSweepPastPins(l.db)
+	v.switches, err = openSwitchCursors(l.db)
 	if err != nil {
 		return nil, errors.Join(err, v.db.close(), v.walks.close())
 	}
 	return v, nil
 }
 
-// sweepPastPins walks every switch but the pins, of which each title that was ever withdrawn has left one.
-type sweepPastPins struct{ before, after cursor }
+// switchCursors walk every switch but the pins, of which each title that was ever withdrawn has left one.
+// The first has the revoked subjects.
+type switchCursors []cursor
 
-func newSweepPastPins(db store) (s sweepPastPins, err error) {
-	pinsEnd := switchKey(WarmPrefix)
-	pinsEnd[len(pinsEnd)-1]++
-	s.before, err = db.open([]byte{spaceSwitch}, switchKey(WarmPrefix))
-	if err != nil {
-		return s, err
+func openSwitchCursors(db store) (cursors switchCursors, _ error) {
+	subjects, pastSubjects := switchKey(RevokedSubjectPrefix), switchKey(pastPrefix(RevokedSubjectPrefix))
+	for _, keys := range [][2][]byte{
+		{subjects, pastSubjects},
+		{{spaceSwitch}, subjects},
+		{pastSubjects, switchKey(WarmPrefix)},
+		{switchKey(pastPrefix(WarmPrefix)), {spaceSwitch + 1}},
+	} {
+		c, err := db.open(keys[0], keys[1])
+		if err != nil {
+			return nil, errors.Join(err, cursors.close())
+		}
+		cursors = append(cursors, c)
 	}
-	s.after, err = db.open(pinsEnd, []byte{spaceSwitch + 1})
-	if err != nil {
-		return s, errors.Join(err, s.before.close())
-	}
-	return s, nil
+	return cursors, nil
 }
 
-func (s sweepPastPins) close() error { return errors.Join(s.before.close(), s.after.close()) }
+func (s switchCursors) close() (err error) {
+	for _, c := range s {
+		err = errors.Join(err, c.close())
+	}
+	return err
+}
 
 // Close reports any error that ended a walk early.
 func (v *View) Close() error { return errors.Join(v.db.close(), v.walks.close(), v.switches.close()) }
 
 // Setting is Ledger.Setting at the view's moment.
 func (v *View) Setting(name string) (value []byte, isSet bool) {
-	value, isSet = v.settings[name]
-	return value, isSet
+	return v.settings.lookup(name)
 }
 
 // Title is quickest if the ids come in order.
@@ -89,6 +98,7 @@ func (v *View) Title(id media.TitleID) (merge.Title, error) {
 	t, err := v.readTitle(id)
 	if err == nil {
 		err = errors.Join(t.readMedia(v.db), t.readAiring(v.db))
+		t.dropDeletedDescription()
 	}
 	return t.Title, err
 }
@@ -104,12 +114,22 @@ func (v *View) Lists(id media.TitleID) (bool, error) {
 func (v *View) IsOwn(s merge.Stamp) bool { return !s.IsZero() && v.terms.reached(s) == s.Index }
 
 // Restrictions is what a disk keeps of a title. That leaves out the media and the names, unless a revision was
-// deleted or staged. A tombstone must not travel without the revisions that outlived it, or the title would pass
-// for deleted, nor a staging without the revision that it keeps on air.
+// deleted or staged, or a track removed. A tombstone must not travel without the revisions that outlived it, or the
+// title would pass for deleted, nor a staging without the revision that it keeps on air. A removal is part of a revision.
 func (v *View) Restrictions(id media.TitleID) (merge.Title, error) {
 	t, err := v.readTitle(id)
 	if err == nil && v.Version >= member.Version7 && len(t.Tombstones)+len(t.Held) > 0 {
 		return v.Title(id)
+	}
+	if err == nil && v.Version >= member.Version10 && t.listing.Revision > 1 { // a removal makes a revision
+		hasRemoval := false
+		err = eachLiving(v.db, id, func(revision *media.Title) bool {
+			hasRemoval = revision.Plan.Removals != nil && len(revision.Plan.Removals.Tracks) > 0
+			return !hasRemoval
+		})
+		if hasRemoval {
+			return v.Title(id)
+		}
 	}
 	return t.Restrictions(), err
 }
@@ -149,11 +169,28 @@ func keysOf(c cursor) iter.Seq[[]byte] {
 
 // Credentials gives the settings that are merged by their stamps, those that were removed too. A view gives them only once.
 func (v *View) Credentials() (merge.Credentials, error) {
-	decided := oldCredentialIndexes(v.settings)
-	for name := range v.settings {
-		decided[name] = max(decided[name], 1)
+	return v.credentials(v.settings.under(""), v.switches, nil)
+}
+
+// CredentialsAfter is Credentials for a caller that has them as they were at an index of this log. It may leave out
+// the subjects that were revoked by then.
+func (v *View) CredentialsAfter(index member.LogIndex) (merge.Credentials, error) {
+	subjects, known := v.subjects.since(index)
+	if !known {
+		return v.Credentials()
 	}
-	for _, switches := range []cursor{v.switches.before, v.switches.after} {
+	return v.credentials(v.settings.outside(RevokedSubjectPrefix), v.switches[1:], subjects)
+}
+
+func (v *View) credentials(settings iter.Seq[Setting], cursors switchCursors, subjects []loggedSubject) (merge.Credentials, error) {
+	decided := oldCredentialIndexes(v.settings)
+	for s := range settings {
+		decided[s.Name] = max(decided[s.Name], 1)
+	}
+	for _, s := range subjects {
+		decided[s.name] = s.at
+	}
+	for _, switches := range cursors {
 		for key := range keysOf(switches) {
 			value, _, err := v.db.get(key)
 			if err != nil {
@@ -173,7 +210,7 @@ func (v *View) Credentials() (merge.Credentials, error) {
 		}
 		credentials[name] = brought.Value
 		if brought.At != decided[name] {
-			credentials[name] = merge.Decided(v.terms.stamp(decided[name]), merge.Secret(v.settings[name]))
+			credentials[name] = merge.Decided(v.terms.stamp(decided[name]), merge.Secret(v.settings.get(name)))
 		}
 	}
 	return credentials, nil

@@ -1,10 +1,8 @@
 package media
 
 import (
-	"bytes"
 	"fmt"
 	"reflect"
-	"slices"
 	"strings"
 )
 
@@ -38,13 +36,6 @@ func (p *Plan) Relocated(to *Source) Plan {
 		moved.Source = &source
 	}
 	return moved
-}
-
-// SameRecord reports whether two sources are one file at one place, as far as was last known. Their recipes may differ.
-func (s *Source) SameRecord(other *Source) bool {
-	samePlace := s.Location == other.Location && slices.Equal(s.Within, other.Within)
-	sameVersion := s.Fingerprint == other.Fingerprint && s.Mark == other.Mark && s.Version == other.Version
-	return samePlace && sameVersion && bytes.Equal(s.Digest, other.Digest)
 }
 
 // SameContent compares all that both know of the content.

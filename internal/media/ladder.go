@@ -69,16 +69,16 @@ var rungs = [...]struct {
 const MaxRungs = len(rungs)
 
 // Height is a rung's height in pixels.
-func (r Rendition) Height() int { return rungs[r].height }
+func (r Rendition) Height() int { return rungs[r.Quick()].height }
 
 // Bitrate is a rung's average bitrate in bits a second.
-func (r Rendition) Bitrate() int { return rungs[r].bitrate }
+func (r Rendition) Bitrate() int { return int(float64(rungs[r.Quick()].bitrate) * r.Form().Bits()) }
 
-// Price is the list price of a rung's whole segment: its CPU time on one reference core.
-func (r Rendition) Price() time.Duration { return rungs[r].price }
+// Price is the list price of a quick rung's whole segment: its CPU time on one reference core.
+func (r Rendition) Price() time.Duration { return rungs[r.Quick()].price }
 
 // Share is the fraction of a standard audience that watches this rung.
-func (r Rendition) Share() float64 { return rungs[r].share }
+func (r Rendition) Share() float64 { return rungs[r.Quick()].share }
 
 // TimeAt is how long work of the given price takes on width slots. A fifth of it is serial.
 func TimeAt(price time.Duration, width int) time.Duration {

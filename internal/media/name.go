@@ -133,9 +133,9 @@ func (t *Title) Content() TitleID {
 // BuildOf names the encoder version that makes one of the plan's tracks.
 func (p *Plan) BuildOf(track *Track) string {
 	if track.File == 0 {
-		return p.Build
+		return p.BuildFor(track.Rendition)
 	}
-	return p.Files[track.File-1].Build
+	return track.Rendition.Form().Build(p.Files[track.File-1].Build)
 }
 
 // OfFile is the plan that an encoder needs for the tracks of one file: it has that file as its only source, and
@@ -169,7 +169,7 @@ func (t *Title) OfTrack(r Rendition) *Title {
 	return &own
 }
 
-// InEachRung yields a segment of video in every rung of the revision. A segment of another track has only itself.
+// InEachRung yields a segment of video in every rung of the revision that has its form. A segment of another track has only itself.
 func (p *Plan) InEachRung(key Key) iter.Seq[Key] { return p.Whole().InEachListedRung(key) }
 
 // InEachListedRung is InEachRung within the plan of one file, whose rungs can share a decode.
@@ -180,7 +180,10 @@ func (p *Plan) InEachListedRung(key Key) iter.Seq[Key] {
 			return
 		}
 		for _, rung := range p.listedRungs() {
-			other := Key{Title: rung.ID, Rendition: rung.Rendition, Index: key.Index}
+			if key.Rendition.IsPrepared() && !rung.isPreparable() {
+				continue
+			}
+			other := Key{Title: rung.ID, Rendition: rung.Rendition.In(key.Rendition.Form()), Index: key.Index}
 			if rung.ID == "" { // the rungs share a name
 				other.Title = key.Title
 			}

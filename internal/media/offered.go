@@ -82,5 +82,5 @@ func (p *Plan) StartsSlowly() bool {
 	return len(ladder) > 0 && ladder[0].Price >= SegmentLength*3/4
 }
 
-// RungSet is indexed by the renditions of video.
-type RungSet [MaxRungs]bool
+// RungSet is indexed by the renditions of video, in any form.
+type RungSet [MaxTracks]bool

@@ -47,8 +47,9 @@ type Plan struct {
 	Salt string `cbor:"11,keyasint,omitempty"`
 	// Files are the sources of tracks that don't come from the plan's own, such as a dub that was added later.
 	Files []File `cbor:"12,keyasint,omitempty"`
-	// Unwanted has the tracks of files beside the source that an operator has removed. No later import takes them.
-	Unwanted []string `cbor:"13,keyasint,omitempty"`
+	// Unwanted is how cluster versions up to 9 recorded removals. It counts only while Removals is nil.
+	Unwanted []string  `cbor:"13,keyasint,omitempty"`
+	Removals *Removals `cbor:"14,keyasint,omitempty"`
 	// Cues are the frames, in order, before which advertisements may go. See cues.go.
 	Cues []uint32 `cbor:"20,keyasint,omitempty"`
 
@@ -86,6 +87,8 @@ type Source struct {
 	Version     string `cbor:"6,keyasint,omitempty"` // a bucket's own id of that version
 	// Within, if set, are the prefixes that a token for titles imported it from. No read of it leaves them and the node's present ones.
 	Within []string `cbor:"7,keyasint,omitempty"`
+	// Copies are the further locations of a file that has a digest, from cluster version 10. See locations.go.
+	Copies []Copy `cbor:"8,keyasint,omitempty"`
 }
 
 // StandInPlan plans a title of the given length for the stand-in encoder, at 30 frames a second.
@@ -115,9 +118,10 @@ func (p *Plan) Segment(index uint32) Span {
 	return Span{first, p.boundary(index+1) - first}
 }
 
-// partFrames is the length of a track's parts. Only video is dear enough to be cut up.
+// partFrames is the length of a track's parts. Only video is dear enough to be cut up, and a prepared
+// segment does without the second keyframe.
 func (p *Plan) partFrames(r Rendition) uint32 {
-	if r.Kind() == Video {
+	if r.Kind() == Video && !r.IsPrepared() {
 		return p.PartFrames
 	}
 	return p.SegmentFrames

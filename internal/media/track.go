@@ -25,6 +25,15 @@ const (
 	Subtitles
 )
 
+// Kinds is a set of kinds. The ledger stores it.
+type Kinds uint8
+
+// With adds a kind.
+func (s Kinds) With(k Kind) Kinds { return s | 1<<k }
+
+// Has reports whether the set has a kind.
+func (s Kinds) Has(k Kind) bool { return s.With(k) == s }
+
 // MaxTracks is how many audio tracks, and how many of subtitles, a title can have.
 const MaxTracks = 64
 
@@ -42,14 +51,20 @@ func (r Rendition) Number() int { return int(r % MaxTracks) }
 
 // Valid reports whether any title can have this track.
 func (r Rendition) Valid() bool {
+	if r.IsPrepared() {
+		quick := r.Quick()
+		return int(r.Form()) < len(forms) && quick.Valid() && quick != RLite && quick != RSource
+	}
 	return int(r) < len(rungs) || r.Kind() == Audio || r.Kind() == Subtitles
 }
 
-// String is a name such as 720p, audio1 or subtitles2.
+// String is a name such as 720p, 720p-av1, audio1 or subtitles2.
 func (r Rendition) String() string {
 	switch {
 	case !r.Valid():
 		return "rendition " + strconv.Itoa(int(r))
+	case r.IsPrepared():
+		return r.Quick().String() + "-" + r.Form().String()
 	case r.Kind() == Video:
 		return rungs[r].name
 	}
@@ -58,9 +73,11 @@ func (r Rendition) String() string {
 
 // ParseRendition reads exactly the names that String writes.
 func ParseRendition(s string) (Rendition, error) {
+	height, suffix, isPrepared := strings.Cut(s, "-")
+	form, known := formNamed(suffix)
 	for r, rung := range rungs {
-		if rung.name == s {
-			return Rendition(r), nil
+		if rung.name == height && known == isPrepared && Rendition(r).In(form).Valid() {
+			return Rendition(r).In(form), nil
 		}
 	}
 	for _, kind := range []Kind{Audio, Subtitles} {
@@ -90,6 +107,8 @@ type Track struct {
 	Forced   bool   `cbor:"7,keyasint,omitempty"`
 	// Labelled says that an operator has set those, so that an import leaves them alone.
 	Labelled bool `cbor:"12,keyasint,omitempty"`
+	// OwnTag is what its file had said by then. Cluster versions up to 9 did not keep that.
+	OwnTag *Tag `cbor:"20,keyasint,omitempty"`
 
 	// ID is the track's name, where the plan has to state it. Read it through Title.NameOf.
 	ID TitleID `cbor:"8,keyasint,omitempty"`
@@ -102,10 +121,10 @@ type Track struct {
 }
 
 // InRecipe is the rendition by which the recipe of the track's file knows it. A track keeps its own rendition from
-// one revision to the next, so the two can differ.
+// one revision to the next, so the two can differ. A prepared track has that of its quick rung.
 func (t *Track) InRecipe() Rendition {
 	if t.Nth == 0 {
-		return t.Rendition
+		return t.Rendition.Quick()
 	}
 	return t.Rendition.Kind().Track(int(t.Nth) - 1)
 }
@@ -139,8 +158,11 @@ func (p *Plan) Tracks() []Track {
 	return p.Listed
 }
 
-// Track finds one of the title's tracks, or gives nil.
+// Track finds one of the title's tracks, which may be a prepared one, or gives nil.
 func (p *Plan) Track(r Rendition) *Track {
+	if r.IsPrepared() {
+		return p.preparedTrack(r)
+	}
 	tracks := p.Tracks()
 	if i := slices.IndexFunc(tracks, func(t Track) bool { return t.Rendition == r }); i >= 0 {
 		return &tracks[i]
@@ -192,8 +214,18 @@ type Variant struct {
 	FrameRate     float64 // of video
 	Channels      int     // of audio
 	Objects       int     // of audio in Atmos
+	Grid          Grid    // of audio
 
-	Edition Edition
+	// The rest comes from a rung's recipe, and fixes the playlists that caches keep. See recipe.Rules.
+	Edition                    Edition
+	Stitchable, ExactPlaylists bool
+	IFramePeak                 int // 0 unless the import measured it
+}
+
+// Grid places the frames of an audio track, which no boundary of a segment can cut. The zero value says nothing.
+type Grid struct {
+	Frame, Phase int64 // the nth starts at the tick Phase + n × Frame
+	Flush        bool  // the last is cut short where the title ends
 }
 
 // Lines is the height by which a picture is classed. One that is wider than 16:9 counts by its width, so that

@@ -1,5 +1,5 @@
 // Package need lets a test say what it can't run without. CI installs everything, so there a test
-// that would be skipped fails.
+// that would be skipped fails. "go test -short" needs only Go, so it skips every test that needs more.
 package need
 
 import (
@@ -10,9 +10,18 @@ import (
 	"testing"
 )
 
+// FullRun keeps a test out of "go test -short", whose packages share the machine and must be quick.
+func FullRun(t testing.TB, because string) {
+	t.Helper()
+	if testing.Short() {
+		t.Skipf("-short leaves it out: %s", because)
+	}
+}
+
 // Program finds a program that the test needs.
 func Program(t testing.TB, name string) string {
 	t.Helper()
+	FullRun(t, "it needs "+name)
 	path, err := exec.LookPath(name)
 	if err != nil {
 		Missing(t, name)
@@ -40,6 +49,7 @@ func HasCores(t testing.TB, count int) bool {
 // Cores skips a test whose deadlines can't be met on fewer cores. Those can't be installed, so it does in CI too.
 func Cores(t testing.TB, count int) {
 	t.Helper()
+	FullRun(t, "it needs cores of its own")
 	if !HasCores(t, count) {
 		t.Skipf("needs %d cores", count)
 	}
@@ -48,6 +58,7 @@ func Cores(t testing.TB, count int) {
 // Missing skips the test for want of something, or in CI fails it.
 func Missing(t testing.TB, what string) {
 	t.Helper()
+	FullRun(t, "it needs "+what)
 	if os.Getenv("CI") != "" {
 		t.Fatalf("needs %s", what)
 	}

@@ -14,7 +14,10 @@ import (
 func (n *node) startAudit() *audit.Auditor {
 	n.suspects = &suspects.List{Ledger: n.ledger, Commit: n.commit.Commit}
 	auditor := audit.New(audit.Config{Members: n.owners(), Notebook: filepath.Join(n.Dir, "encoded-tracks"), Log: n.Log})
-	auditor.Judge(audit.JudgeConfig{Life: n.life(), Encoder: n.encoder, Plan: n.planToCheck, Suspect: n.suspects.Add, Metrics: n.metrics})
+	auditor.Judge(audit.JudgeConfig{
+		Life: n.life(), Encoder: n.encoder, Plan: n.planToCheck, Suspect: n.suspects.Add, Metrics: n.metrics,
+		Deposits: filepath.Join(n.Dir, "workers-tracks"),
+	})
 	n.spawn(auditor.Run)
 	return auditor
 }

@@ -4,7 +4,7 @@ import (
 	"context"
 	"runtime"
 
-	"github.com/wick-cluster/wick/internal/operate/admin/probes"
+	"github.com/wick-cluster/wick/internal/catalog/probes"
 )
 
 // probePool has this node take its share of every import's sources. A probe runs at the lowest

@@ -76,7 +76,7 @@ func touch(path string) error {
 // the log or from a peer. The node keeps its copies of segments.
 func (n *node) openLedger() (*ledger.Ledger, error) {
 	dir, aside := filepath.Join(n.Dir, ledgerDir), filepath.Join(n.Dir, damagedDir)
-	l, damage := ledger.Open(dir, n.Log)
+	l, damage := ledger.OpenOn(n.Disk, dir, n.Log)
 	if !errors.Is(damage, ledger.ErrDamaged) {
 		return l, damage
 	}
@@ -84,7 +84,7 @@ func (n *node) openLedger() (*ledger.Ledger, error) {
 		return nil, fmt.Errorf("%w, and can't be set aside: %w", damage, err)
 	}
 	n.Log.Error("set a damaged ledger aside; it can be deleted once this node is ready", "folder", aside, "error", damage)
-	return ledger.Open(dir, n.Log)
+	return ledger.OpenOn(n.Disk, dir, n.Log)
 }
 
 func (n *node) ledgerDamaged() bool {

@@ -13,7 +13,7 @@ import (
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/media"
 	"github.com/wick-cluster/wick/internal/operate/clusterfile"
-	"github.com/wick-cluster/wick/internal/storage/decisions"
+	"github.com/wick-cluster/wick/internal/recovery/decisions"
 	"github.com/wick-cluster/wick/internal/storage/disk"
 	"github.com/wick-cluster/wick/internal/storage/provenance"
 )

@@ -2,17 +2,14 @@ package node
 
 import (
 	"errors"
-	"maps"
-	"slices"
 	"time"
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/cluster/raft"
-	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/operate/admin/roster"
 	"github.com/wick-cluster/wick/internal/operate/api"
 	"github.com/wick-cluster/wick/internal/operate/clusterfile"
-	"github.com/wick-cluster/wick/internal/storage/decisions"
+	"github.com/wick-cluster/wick/internal/recovery/decisions"
 	"github.com/wick-cluster/wick/internal/storage/provenance"
 )
 
@@ -52,19 +49,11 @@ func (n *node) remains() api.Remains {
 		Led:            leader != member.None,
 		DiskStalled:    n.diskStalled(),
 		DiskFull:       n.diskLooksFull(),
-		Revoked:        n.decisions.Revoked(),
-		Joins:          ledger.Joins{},
 		New:            n.isNew(),
 	}
-	onDisk, inLedger := n.decisions.Joins(), n.ledger.Joins()
-	maps.Copy(remains.Joins, onDisk)
-	maps.Copy(remains.Joins, inLedger)
-	remains.Revoked = slices.DeleteFunc(remains.Revoked, func(id string) bool { return onDisk.Differ(inLedger, id) })
+	n.describeMachines(&remains)
 	for _, id := range roster.Removed(n.ledger) {
 		remains.Removed = append(remains.Removed, id.String())
-	}
-	for _, id := range roster.Revoked(n.ledger) {
-		remains.Revoked = append(remains.Revoked, id.String())
 	}
 	return remains
 }

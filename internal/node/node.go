@@ -13,6 +13,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -25,6 +26,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
@@ -36,24 +38,28 @@ import (
 	"github.com/wick-cluster/wick/internal/encode"
 	"github.com/wick-cluster/wick/internal/encode/ffmpeg"
 	"github.com/wick-cluster/wick/internal/encode/pool"
-	"github.com/wick-cluster/wick/internal/encode/source"
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/ledger/commit"
 	"github.com/wick-cluster/wick/internal/ledger/readlease"
 	"github.com/wick-cluster/wick/internal/media"
 	"github.com/wick-cluster/wick/internal/node/dirlock"
 	"github.com/wick-cluster/wick/internal/node/encoders"
+	"github.com/wick-cluster/wick/internal/operate/admin"
 	"github.com/wick-cluster/wick/internal/operate/admin/roster"
 	"github.com/wick-cluster/wick/internal/operate/clusterfile"
+	"github.com/wick-cluster/wick/internal/recovery/decisions"
 	"github.com/wick-cluster/wick/internal/serve/demand"
 	"github.com/wick-cluster/wick/internal/serve/origin"
 	"github.com/wick-cluster/wick/internal/serve/stills"
+	"github.com/wick-cluster/wick/internal/settings"
 	"github.com/wick-cluster/wick/internal/sleep"
+	"github.com/wick-cluster/wick/internal/source"
 	"github.com/wick-cluster/wick/internal/storage/archive"
 	"github.com/wick-cluster/wick/internal/storage/copies"
-	"github.com/wick-cluster/wick/internal/storage/decisions"
 	"github.com/wick-cluster/wick/internal/storage/disk"
 	"github.com/wick-cluster/wick/internal/storage/repair"
+	"github.com/wick-cluster/wick/internal/tcp"
+	"github.com/wick-cluster/wick/internal/traffic"
 )
 
 // The parts of a node's folder.
@@ -81,10 +87,9 @@ type Config struct {
 	Inherited []origin.Unfinished
 	Successor Successor
 
-	Slots   int
-	Prewarm bool
-	Access  origin.Access
-	Procs   int // if set, the threads that run Go code while the node is not the coordinator
+	Slots int
+	Flags settings.Flags // which act while the cluster has no values of its own
+	Procs int            // if set, the threads that run Go code while the node is not the coordinator
 
 	EncodeMemory int64 // bytes that encodes may hold; zero picks a share of the memory
 
@@ -96,13 +101,14 @@ type Config struct {
 
 	Repair       repair.Limits
 	PrewarmFloor uint64 // free bytes below which prewarm stops; zero picks a share of the disk
-	Archive      string // s3://BUCKET/PREFIX; without it nothing is evicted
 
-	SourcePrefixes source.Prefixes // where a title token may import from
-
-	StandInChild []string // the argv that runs standin.Child
+	StandInChild []string // the argv that runs standin.Child; see standin.Config
 	Encoders     []string // builds of wick-encoder; empty means the one beside wick
 	FFmpeg       []string // ffmpeg programs; empty means the one on PATH
+
+	// Disk holds the log, the ledger and the copies, and Peers opens the sockets between nodes. Nil means the machine's own.
+	Disk  vfs.FS
+	Peers tcp.Stack
 
 	Version string
 	Log     *slog.Logger
@@ -123,6 +129,7 @@ type node struct {
 	store     *disk.Store
 	net       *peer.Network
 	consensus *raft.Node
+	settings  func() *settings.Acting
 	commit    *commit.Client
 	demand    *demand.Client
 	archive   *archive.Archive
@@ -133,6 +140,7 @@ type node struct {
 	worker    *worker.Worker
 	roster    *roster.Roster
 	suspects  *suspects.List
+	meter     *traffic.Meter
 	encoder   encode.Encoder
 	stills    *stills.Maker
 
@@ -142,13 +150,16 @@ type node struct {
 	peerAPI      *lateHandler // for commands that have the cluster file
 
 	standstill standstill
-	lent       lentTrust
 	builds     atomic.Pointer[buildList]
 
 	noted   atomic.Bool // the ledger names this boot, so the node is current and its receipts count
 	leaving atomic.Bool
-	halted  chan error
-	closers []func() error
+	// mayBeRemoved says that a lost ledger has removed this node, or an earlier one with its id.
+	mayBeRemoved atomic.Bool
+	halted       chan error
+	closers      []func() error
+
+	stopsCleanly bool // for a signal or a restart, and not for a fault
 
 	newHistory atomic.Pointer[newHistory] // set once an operator has asked this node to begin one
 }
@@ -157,6 +168,7 @@ type node struct {
 // requests while it catches up with the cluster.
 func Run(ctx context.Context, cfg Config) (err error) {
 	defer cfg.Listener.Close()
+	cfg.Disk = cmp.Or(cfg.Disk, vfs.Default)
 	n := &node{Config: cfg, started: time.Now(), boot: newBoot(), metrics: prometheus.NewRegistry(), halted: make(chan error, 1)}
 	defer func() { err = errors.Join(err, n.close()) }()
 
@@ -177,11 +189,13 @@ func Run(ctx context.Context, cfg Config) (err error) {
 	select {
 	case <-ctx.Done():
 		n.leave(server, ctx.Err())
+		n.stopsCleanly = true
 		return nil
 	case why := <-n.halted:
 		if !errors.Is(why, errTwin) { // which must take no more copies in the node's name
 			n.leave(server, why)
 		}
+		n.stopsCleanly = errors.Is(why, ErrRestart)
 		if errors.Is(why, errNewHistory) {
 			return n.beginHistory()
 		}
@@ -198,7 +212,7 @@ func Run(ctx context.Context, cfg Config) (err error) {
 		if errors.Is(err, raft.ErrRemoved) {
 			n.Log.Info("removed from the cluster; the node's folder can be deleted", "folder", n.Dir)
 			if n.decisions.Unmerged(n.ledger) {
-				n.Log.Warn(`if a recovery left this node out, its segments/ may have the only record of takedowns: first move that into the folder of a node that "wick join" adds`)
+				n.Log.Warn(`if a recovery left this node out, its segments/ may have the only record of takedowns: keep that while "wick status" names this node`)
 			}
 			if roster.Leaving(n.ledger, n.Self) { // without its own notice in its ledger it was left out, and may lack takedowns
 				n.leave(server, err)
@@ -206,6 +220,7 @@ func Run(ctx context.Context, cfg Config) (err error) {
 			if err := dirlock.NoteRemoval(n.Dir); err != nil {
 				n.Log.Warn("could not note the removal in the folder", "error", err)
 			}
+			n.lingerIfLeftOut(ctx, server)
 			return nil
 		}
 		return err
@@ -231,9 +246,14 @@ func (n *node) open(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	n.onClose(n.ledger.Close)
+	n.onClose(func() error {
+		if n.stopsCleanly {
+			n.flushLedger()
+		}
+		return n.ledger.Close()
+	})
 
-	n.store, err = disk.Open(disk.Config{Dir: filepath.Join(n.Dir, segmentsDir), PrewarmFloor: n.PrewarmFloor, Log: n.Log})
+	n.store, err = disk.Open(disk.Config{FS: n.Disk, Dir: filepath.Join(n.Dir, segmentsDir), PrewarmFloor: n.PrewarmFloor, Log: n.Log})
 	if err != nil {
 		return err
 	}
@@ -241,28 +261,32 @@ func (n *node) open(ctx context.Context) error {
 	n.ledgerDisk = n.store.SentinelAt(filepath.Join(n.Dir, n.folderMark()))
 
 	n.peerAPI = newLateHandler()
-	n.net, err = peer.Listen(peer.Config{Credential: credential, Operator: n.peerAPI, Listen: n.PeerListen, Log: n.Log})
+	n.net, err = peer.Listen(peer.Config{Credential: credential, Operator: n.peerAPI, Listen: n.PeerListen, Stack: n.Peers, Log: n.Log})
 	if err != nil {
 		return err
 	}
 	n.onClose(n.net.Close)
-	n.followTrust()
+	n.net.JudgeGrants(func(grant string) bool { return admin.GrantHolds(n.ledger, grant) })
+	n.applyTrust(nil) // until the disk has been read
 	self, _ := n.Cluster.Member(n.Self)
 	if _, err := n.checkAddress(ctx, self); err != nil {
 		return err
 	}
 
 	n.consensus, err = raft.Start(raft.Config{
-		Self: n.Self, Dir: n.Dir, Seeds: n.Cluster.Members,
-		Net: n.net, Machine: n.ledger, Log: n.Log, Metrics: n.metrics,
+		Self: n.Self, FS: n.Disk, Dir: n.Dir, Seeds: n.Cluster.Members,
+		Net: n.net, Machine: n.ledger, SnapshotSize: n.ledger.SnapshotSize, Log: n.Log, Metrics: n.metrics,
 		Removed: func(id member.ID) bool { return roster.Leaving(n.ledger, id) },
 	})
 	if err != nil {
 		return err
 	}
 	n.onClose(n.consensus.Close)
+	n.followSettings()
 	n.net.HandleRemoved(n.consensus.TellMembers)
+	n.tellPeersIfNoted()
 	n.decisions = decisions.Open(n.store, n.consensus.History())
+	n.followTrust()
 	n.commit = commit.New(n.consensus, n.net, n.ledger)
 	return nil
 }
@@ -273,7 +297,8 @@ func (n *node) startWork() {
 	n.shareCores()
 	n.holdReadLease()
 
-	n.demand = demand.New(demand.Config{Net: n.net, Consensus: n.consensus, Ledger: n.ledger, Log: n.Log})
+	n.demand = demand.New(demand.Config{Net: n.net, Consensus: n.consensus, Ledger: n.ledger, Shares: n.ledger.Shares, Log: n.Log})
+	n.ledger.Watch(func(c ledger.Change) { n.demand.NoteSaved(c.Saved) })
 	n.archive = n.openArchive()
 	n.copies = copies.New(copies.Config{
 		Archive: n.archive,
@@ -297,25 +322,28 @@ func (n *node) startWork() {
 	startRenewal()
 	n.stills.Share(n.owners(), renewer.Unread)
 
-	coordinator.New(coordinator.Config{
-		Self: n.Self, Net: n.net, Consensus: n.consensus, Ledger: n.ledger, Cost: n.encoder.Cost, Prewarm: n.Prewarm, Fleet: n.demand.Fleet,
-		Log: n.Log, Metrics: n.metrics, StaleEpoch: staleEpoch,
+	n.meter = n.startMeter()
+	queues := coordinator.New(coordinator.Config{
+		Self: n.Self, Net: n.net, Consensus: n.consensus, Ledger: n.ledger, Cost: n.encoder.Cost, Prewarm: n.prewarms, Fleet: n.demand.Fleet,
+		Boot: n.boot, Commit: n.commit, Log: n.Log, Metrics: n.metrics, StaleEpoch: staleEpoch,
+		HasArchive: n.hasArchive, Played: n.playedAmong,
 	})
 	n.repairer = repair.New(repair.Config{
 		Self: n.Self, Net: n.net, Ledger: n.ledger, Store: n.store, Copies: n.copies, Commit: n.commit, Demand: n.demand,
-		Archive: n.archive, Limits: n.Repair, SlotsAreShort: n.demand.SlotsAreShort, Log: n.Log, Metrics: n.metrics,
+		Archive: n.archive, Limits: n.Repair, SlotsAreShort: n.demand.SlotsAreShort, CommitLag: n.demand.UnconfirmedFor,
+		Log: n.Log, Metrics: n.metrics,
 	})
 	n.worker = worker.New(worker.Config{
-		Slots: n.Slots, Net: n.net, Consensus: n.consensus, Encoder: n.encoder, Copies: n.copies, Holder: n.heartbeat, Audit: n.startAudit(),
+		Slots: n.Slots, Net: n.net, Consensus: n.consensus, Shares: n.ledger.Shares, Encoder: n.encoder, Copies: n.copies, Holder: n.heartbeat, Audit: n.startAudit(),
 		Memory: n.encodeMemory(), Unavailable: n.unavailable, Notice: renewer.Notice, Log: n.Log, Metrics: n.metrics, StaleEpoch: staleEpoch,
 	})
 	n.welcomeWorkers(renewer.Flawed)
 	n.demand.MakeLocally = n.worker.MakeLocally
-	n.roster = roster.New(roster.Config{Net: n.net, Consensus: n.consensus, Commit: n.commit, Ledger: n.ledger, View: n.demand.View, Emptied: n.repairer.Emptied})
+	n.roster = roster.New(roster.Config{AwaitsRestore: n.awaitsRestore, Net: n.net, Consensus: n.consensus, Commit: n.commit, Ledger: n.ledger, View: n.demand.View, Emptied: n.repairer.Emptied})
 	n.spawn(
 		n.warmEncoders, n.keepBootNoted, n.watchForTwin, n.watchForStandstill, n.awaitRoom,
 		n.keepVersionUp, n.keepErasing, n.commit.FinishStaged,
-		n.demand.Run, n.worker.Run, n.repairer.Run, n.roster.Run,
+		queues.Run, n.demand.Run, n.worker.Run, n.repairer.Run, n.roster.Run,
 	)
 }
 

@@ -7,7 +7,7 @@ import (
 	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/ledger/readlease"
-	"github.com/wick-cluster/wick/internal/operate/admin"
+	"github.com/wick-cluster/wick/internal/media"
 	"github.com/wick-cluster/wick/internal/serve/origin"
 	"github.com/wick-cluster/wick/internal/sleep"
 )
@@ -15,7 +15,7 @@ import (
 // A node answers viewers and checks tokens from its own ledger, which must not lack a takedown or a revocation that
 // the operator was told is in force. So it answers only while all of these hold:
 //   - It has a read lease. A takedown waits for every node that has one.
-//   - Its ledger has merged the file of takedowns that its disk had at the start (storage/decisions).
+//   - Its ledger has merged the file of takedowns that its disk had at the start (recovery/decisions).
 //   - The cluster has not gone on in another history.
 //
 // Viewers also get nothing while a recovered cluster waits for its backup.
@@ -24,10 +24,9 @@ import (
 const mergePoll = 5 * time.Millisecond
 
 func (n *node) holdReadLease() {
-	credentials := append([]string{admin.AuthoritiesSetting}, ledger.CredentialPrefixes()...)
 	n.readLease = readlease.New(readlease.Config{
-		Self: n.Self, Consensus: n.consensus, Ledger: n.ledger, Commit: n.commit.Commit, Credentials: credentials,
-		BehindProxy: len(n.Limits.TrustedProxies) > 0,
+		Self: n.Self, Consensus: n.consensus, Ledger: n.ledger, Commit: n.commit.Commit, Credentials: ledger.CredentialPrefixes(),
+		BehindProxy: len(n.settings().TrustedProxies) > 0,
 	}, n.net)
 	n.hasTakedowns = sleep.NewPoller(mergePoll, func() bool { return !n.lacksTakedowns() })
 	n.spawn(n.readLease.Run)
@@ -40,7 +39,7 @@ func (n *node) mayAnswer(ctx context.Context, until time.Time) bool {
 
 // mayAnswerViewers is the origin's AwaitReadLease.
 func (n *node) mayAnswerViewers(ctx context.Context, until time.Time) error {
-	if n.consensus.Superseded() {
+	if n.consensus.Superseded() || n.mayBeRemoved.Load() {
 		return origin.ErrSuperseded
 	}
 	if !n.mayAnswer(ctx, until) {
@@ -49,7 +48,7 @@ func (n *node) mayAnswerViewers(ctx context.Context, until time.Time) error {
 		}
 		return origin.ErrCatchingUp
 	}
-	if n.awaitsRestore() {
+	if n.servesNothing() {
 		return origin.ErrAwaitsRestore
 	}
 	return nil
@@ -57,11 +56,11 @@ func (n *node) mayAnswerViewers(ctx context.Context, until time.Time) error {
 
 func (n *node) awaitsRestore() bool { return n.ledger.AwaitsRestore(n.consensus.History()) }
 
-// lacksTakedowns reports whether the ledger has yet to merge the takedowns that the disk had when the node started.
-// A recovery serves nothing anyway, and may have to remove a member before it can merge.
-func (n *node) lacksTakedowns() bool {
-	if !n.decisions.Unmerged(n.ledger) {
-		return false
-	}
-	return n.ledger.Has(member.Version5) || !n.awaitsRestore()
+func (n *node) servesNothing() bool { return n.ledger.ServesNothing(n.consensus.History()) }
+
+func (n *node) awaitsRecords(id media.TitleID) bool {
+	return n.ledger.AwaitsRecords(n.consensus.History(), id)
 }
+
+// lacksTakedowns reports whether the ledger has yet to merge the takedowns that the disk had when the node started.
+func (n *node) lacksTakedowns() bool { return n.decisions.Unmerged(n.ledger) }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
+	"github.com/wick-cluster/wick/internal/cluster/peer"
 	"github.com/wick-cluster/wick/internal/dispatch/wire"
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/operate/admin"
@@ -31,23 +32,28 @@ const (
 
 // The reasons for which a node is not ready.
 var (
-	errLeaving    = errors.New("stopping")
-	errRemoved    = errors.New("being removed from the cluster")
-	errCatchingUp = errors.New("catching up with the cluster, so what it knows may be stale")
-	errNoLeader   = errors.New("no coordinator is in reach")
-	errLagging    = errors.New("its ledger lags behind the coordinator's")
-	errDegraded   = errors.New("it keeps answering the coordinator late: check its network, CPU and disk")
-	errSuperseded = errors.New("the cluster went on from another history than this folder's: keep a copy of the folder, empty it but for segments/, and start the node again")
-	errUnrestored = errors.New(`the cluster was recovered, and waits for "wick ledger restore"`)
-	errUnfounded  = errors.New(`it knows no cluster yet: it waits for the other members to call, or for "wick found" if the cluster is new, or for "wick recover" if most folders are lost`)
+	errLeaving     = errors.New("stopping")
+	errRemoved     = errors.New("being removed from the cluster")
+	errCatchingUp  = errors.New("catching up with the cluster, so what it knows may be stale")
+	errNoLeader    = errors.New("no coordinator is in reach")
+	errLagging     = errors.New("its ledger lags behind the coordinator's")
+	errDegraded    = errors.New("it keeps answering the coordinator late: check its network, CPU and disk")
+	errSuperseded  = errors.New("the cluster went on from another history than this folder's: keep a copy of the folder, empty it but for segments/, and start the node again")
+	errInDoubt     = errors.New(`a lost ledger may have removed this node: "wick status" says what to do`)
+	errUnrestored  = errors.New(`the cluster was recovered, and waits for "wick ledger restore"`)
+	errUnconfirmed = errors.New(`the cluster was restored, and waits for "wick recover --serve"`)
+	errUnfounded   = errors.New(`it knows no cluster yet: it waits for the other members to call, or for "wick found" if the cluster is new, or for "wick recover" if most folders are lost`)
 )
+
+// isCurrent reports whether the ledger names this boot, and has a version from which the node may work.
+func (n *node) isCurrent() bool { return n.noted.Load() && !n.ledger.TooOld() }
 
 // unavailable says why the node takes no encodes, or "" if it does.
 func (n *node) unavailable() string {
 	switch {
 	case n.leaving.Load():
 		return errLeaving.Error()
-	case !n.noted.Load():
+	case !n.isCurrent():
 		return errCatchingUp.Error()
 	case n.copies.Draining(n.Self):
 		return "draining"
@@ -57,14 +63,33 @@ func (n *node) unavailable() string {
 
 // heartbeat describes the node as a holder of copies.
 func (n *node) heartbeat() wire.Holder {
-	return wire.Holder{Disk: n.copies.Disk(), UnderReplicated: n.repairer.UnderReplicated()}
+	described := n.copies.Disk()
+	described.InOneZone, described.CountedIn = n.repairer.InOneZone()
+	return wire.Holder{Disk: described, UnderReplicated: n.repairer.UnderReplicated(), Unfit: n.unavailable() != ""}
 }
 
 // unreadyForViewers says why the node should get no viewers, or nil if it should.
 func (n *node) unreadyForViewers() error {
-	err := n.unready()
-	if err == nil && n.awaitsRestore() {
+	err := n.unreadyAfter(n.demand.UnservedFor())
+	if err == nil && n.mayBeRemoved.Load() {
+		return errInDoubt
+	}
+	if err == nil && n.ledger.AwaitsServe(n.consensus.History()) {
+		return errUnconfirmed
+	}
+	if err == nil && n.servesNothing() {
 		return errUnrestored
+	}
+	return err
+}
+
+// unreadyForSaved is unreadyForViewers for a balancer that uses no node at all when all are unready. A lost majority
+// makes every node unready at once, so that reason counts only once the node has stopped serving saved segments.
+// Any other is the node's own, and the rest can take its viewers.
+func (n *node) unreadyForSaved(ctx context.Context) error {
+	err := n.unreadyForViewers()
+	if errors.Is(err, errNoLeader) && n.mayAnswerViewers(ctx, time.Now()) == nil {
+		return nil
 	}
 	return err
 }
@@ -78,8 +103,12 @@ func (n *node) unreadyForCommands() error {
 	return err
 }
 
-// unready says why the node should get neither viewers nor commands, such as the restore that it may await.
-func (n *node) unready() error {
+// unready says why the node should get no commands, such as the restore that it may await. Those need commits, which
+// viewers can do without for a while.
+func (n *node) unready() error { return n.unreadyAfter(n.demand.UnconfirmedFor()) }
+
+// unreadyAfter takes the time for which the coordinator has been of no use.
+func (n *node) unreadyAfter(outage time.Duration) error {
 	switch {
 	case n.leaving.Load():
 		return errLeaving
@@ -89,9 +118,9 @@ func (n *node) unready() error {
 		return errSuperseded
 	case !n.consensus.Founded():
 		return errUnfounded
-	case !n.noted.Load() || n.lacksTakedowns():
+	case !n.isCurrent() || n.lacksTakedowns():
 		return errCatchingUp
-	case n.demand.UnconfirmedFor() > electionGrace:
+	case outage > electionGrace:
 		return errNoLeader
 	case n.consensus.Lag() > maxLag:
 		return errLagging
@@ -108,7 +137,10 @@ func (n *node) describe() api.Process {
 	if err := n.unready(); err != nil {
 		p.Ready, p.Unready = false, err.Error()
 	}
-	p.Authority, p.AuthorityOnDisk = n.net.Authority().String(), n.authorityOnDisk()
+	p.Authority = n.net.Authority().String()
+	if onDisk := n.fileOnDisk().Own; onDisk != (peer.Authority{}) {
+		p.AuthorityOnDisk = onDisk.String()
+	}
 	for _, id := range n.consensus.Apart() {
 		p.Apart = append(p.Apart, id.String())
 	}
@@ -154,8 +186,13 @@ func (n *node) noteBoot(ctx context.Context) {
 	attempt, cancel := context.WithTimeout(ctx, bootTimeout)
 	defer cancel()
 	note := n.ledger.NoteBoot(n.Self, n.boot)
+	note.Settings = append(note.Settings, n.ledger.RecallJoin(n.machine())...)
 	note.Settings = append(note.Settings, admin.SecretNote(n.Self, n.Cluster)...)
 	note.Settings = append(note.Settings, n.ledger.NoteFolder(n.Self, n.folder, n.beganEmpty, n.consensus.History())...)
+	note.Settings = append(note.Settings, n.Flags.Note(n.ledger, n.Self)...)
+	if n.mayStartCold(attempt) {
+		n.ledger.NoteColdStart(&note, n.boot, n.archiveLocation() != "")
+	}
 	_, err := n.commit.Commit(attempt, note)
 	if err == nil {
 		err = n.consensus.Barrier(attempt)

@@ -17,6 +17,7 @@ import (
 	"github.com/wick-cluster/wick/internal/serve/drm"
 	"github.com/wick-cluster/wick/internal/serve/hls"
 	"github.com/wick-cluster/wick/internal/serve/origin"
+	"github.com/wick-cluster/wick/internal/serve/prepared"
 	"github.com/wick-cluster/wick/internal/serve/signing"
 	"github.com/wick-cluster/wick/internal/storage/home"
 )
@@ -29,29 +30,32 @@ func (n *node) routes() http.Handler {
 	history := starts.New(n.net, n.demand.Up)
 	probes := n.probePool()
 	accessLog := n.startAccessLog()
+	ladders := prepared.New(n.ledger, n.demand, n.copies, n.archive.Reach)
 	media := origin.New(origin.Config{
-		OnUnknown: probes.Missed, AccessLog: accessLog, Restarted: n.Restarted, WarmElsewhere: n.warmElsewhere,
-		Ledger: n.ledger, Consensus: n.consensus, AwaitReadLease: n.mayAnswerViewers, Demand: n.demand, Copies: n.copies, Encoder: n.encoder, Stills: n.stills,
-		Keys: n.signingKeys(), Vault: drm.NewVault(n.ledger), Access: n.Access, Spool: origin.Spool{Dir: n.Dir, Free: n.spare},
+		OnUnknown: probes.Missed, OnSent: n.meter.Sent, AccessLog: accessLog, Restarted: n.Restarted, WarmElsewhere: n.warmElsewhere,
+		Ledger: n.ledger, Consensus: n.consensus, AwaitReadLease: n.mayAnswerViewers, AwaitsRecords: n.awaitsRecords, Demand: n.demand, Copies: n.copies, Encoder: n.encoder, Stills: n.stills, Ladders: ladders,
+		Keys: n.signingKeys(), Vault: drm.NewVault(n.ledger), Access: n.access, Spool: origin.Spool{Dir: n.Dir, Free: n.spare},
+		IsEdge:    func(token string) bool { return admin.IsEdge(n.ledger, token) },
 		LendLease: n.readLease.Lend, Limits: n.Limits, OnStart: history.Add, OnSetback: history.AddSetback, Log: n.Log, Metrics: n.metrics,
 	})
 	n.tellWhatIsWarm(media)
 	mux := http.NewServeMux()
-	viewers := home.Teach(n.Self, n.copies.HomeOf, media)
+	viewers := home.Teach(n.Self, n.copies.HomeFor, media)
 	mux.Handle(hls.Root, viewers)
 	mux.Handle(signing.Root, viewers)
 	operators := admin.New(admin.Config{
 		Self: n.Self, Cluster: n.Cluster, Ledger: n.ledger, Consensus: n.consensus, Commit: n.commit,
-		Coordinator: n.demand, Sources: probes, List: n.sources.List, Net: n.net, Life: n.life(), Starts: history.Gather, Setbacks: history.GatherSetbacks, Log: n.Log,
-		Roster: n.roster, Suspects: n.suspects.Titles, AccessLogs: story.New(n.net, accessLog),
+		Coordinator: n.demand, Sources: probes, List: n.sources.List, ReadStart: n.sources.ReadStart, Net: n.net, Life: n.life(), Starts: history.Gather, Setbacks: history.GatherSetbacks, Log: n.Log,
+		Roster: n.roster, Traffic: n.meter, Pruner: n.startPruning(n.meter), Suspects: n.suspects.Titles, AccessLogs: story.New(n.net, accessLog),
 		ReadLease: stoppingLease{n.readLease, n.leaving.Load}, MayAnswer: n.mayAnswer,
-		Scratch: filepath.Join(n.Dir, scratchDir), DiskStalled: n.diskStalled, DiskHangs: n.diskHangs, DiskFull: n.diskFull, SourcePrefixes: n.SourcePrefixes,
+		Scratch: filepath.Join(n.Dir, scratchDir), DiskStalled: n.diskStalled, DiskHangs: n.diskHangs, DiskFull: n.diskFull,
 		EverStored: n.copies.EverStored, ProbeTracks: n.pool.ProbeTracks, Variant: n.encoder.Variant,
-		ArchiveLocation: n.Archive, UnlistedFolder: n.archive.Unlisted, TryArchive: n.archive.Try, FindLost: n.repairer.FindLost,
-		Archive: n.archive, Decisions: n.decisions, LendTrust: n.lendTrust,
+		Settings: n.settings, UnlistedFolder: n.archive.Unlisted, TryArchive: n.archive.Try, ArchiveReach: n.archive.Reach, FindLost: n.repairer.FindLost,
+		Archive: disksFirst{n.archive, n.copies}, Decisions: n.decisions, FileOnDisk: n.fileOnDisk,
 		Superseded: n.consensus.Superseded, Remains: n.remains, Process: n.describe, Restart: func() { n.halt(ErrRestart) }, Found: n.found, AcceptLoss: n.acceptLoss,
 	})
-	n.spawn(n.sendWebhooks, operators.Run)
+	n.spawn(n.sendWebhooks, operators.Run, ladders.Run)
+	n.scheduleBackups(operators.Backup)
 	mux.Handle("/api/", operators)
 	n.peerAPI.set(operators)
 	mux.Handle("GET /metrics", promhttp.HandlerFor(n.metrics, promhttp.HandlerOpts{
@@ -65,7 +69,7 @@ func (n *node) routes() http.Handler {
 	})
 	mux.HandleFunc("GET /livez", func(http.ResponseWriter, *http.Request) {}) // for a supervisor, so it needs no majority
 	mux.HandleFunc("GET "+directory.SuccessionsPath, n.serveSuccessions)
-	page.Mount(mux)
+	page.Mount(mux, func() []string { return n.settings().LicenceSites() })
 	mux.HandleFunc("/", page.NotFound)
 	return refuseParentSteps(mux)
 }
@@ -138,8 +142,11 @@ func (n *node) spare() uint64 {
 
 func (n *node) serveReady(w http.ResponseWriter, r *http.Request, media *origin.Origin) {
 	unready := n.unreadyForViewers
-	if r.URL.Query().Get("for") == "commands" {
+	switch r.URL.Query().Get("for") {
+	case "commands":
 		unready = n.unreadyForCommands
+	case "saved":
+		unready = func() error { return n.unreadyForSaved(r.Context()) }
 	}
 	if err := unready(); err != nil {
 		media.HandBackAll()

@@ -6,22 +6,21 @@ import (
 	"github.com/wick-cluster/wick/internal/serve/signing"
 )
 
-// authorityOnDisk names the authority that the node would restart under, or is empty if its cluster
-// file would not let it start.
-func (n *node) authorityOnDisk() string {
+// fileOnDisk is whom the node would trust after a restart.
+func (n *node) fileOnDisk() admin.FileTrust {
 	file, err := clusterfile.Load(n.ClusterPath)
 	if err != nil {
-		return ""
+		return admin.FileTrust{}
 	}
 	_, listed := file.Member(n.Self)
 	credential, err := file.Credential(n.Self)
 	if !listed || err != nil {
-		return ""
+		return admin.FileTrust{}
 	}
-	return credential.Authority.String()
+	return admin.FileTrust{Own: credential.Authority, Outgoing: credential.OutgoingAuthorities()}
 }
 
 // signingKeys follows the keys that the node honours.
-func (n *node) signingKeys() func() (signing.Keyring, error) {
+func (n *node) signingKeys() func() (signing.Verifier, error) {
 	return signing.Follow(n.ledger, n.Self, n.Cluster.SharedDerive(), admin.OldSecrets(n.Cluster)...)
 }

@@ -6,9 +6,9 @@ import (
 	"slices"
 
 	"github.com/wick-cluster/wick/internal/cluster/rendezvous"
-	"github.com/wick-cluster/wick/internal/encode/source"
-	"github.com/wick-cluster/wick/internal/encode/source/renew"
 	"github.com/wick-cluster/wick/internal/node/encoders"
+	"github.com/wick-cluster/wick/internal/source"
+	"github.com/wick-cluster/wick/internal/source/renew"
 )
 
 const sumsDir = "sums"
@@ -19,7 +19,7 @@ func (n *node) owners() *rendezvous.Nodes { return &rendezvous.Nodes{Net: n.net,
 // library, so it starts only when asked.
 func (n *node) openSources() (renewer *renew.Renewer, startRenewal func()) {
 	renewer = renew.New()
-	n.sources = source.NewLibrary(source.Config{Nodes: n.owners(), Digester: renewer, Prefixes: n.SourcePrefixes, Sums: filepath.Join(n.Dir, sumsDir)})
+	n.sources = source.NewLibrary(source.Config{Nodes: n.owners(), Digester: renewer, Prefixes: n.sourcePrefixes, Sums: filepath.Join(n.Dir, sumsDir)})
 	n.onClose(n.sources.Close)
 	return renewer, func() {
 		renewer.Wire(renew.Config{

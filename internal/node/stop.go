@@ -7,7 +7,9 @@ import (
 	"time"
 
 	"github.com/wick-cluster/wick/internal/dispatch/wire"
+	"github.com/wick-cluster/wick/internal/operate/admin/roster"
 	"github.com/wick-cluster/wick/internal/serve/origin"
+	"github.com/wick-cluster/wick/internal/sleep"
 )
 
 const (
@@ -101,5 +103,17 @@ func (n *node) resign() {
 	defer cancel()
 	if err := n.consensus.Resign(ctx); err != nil {
 		n.Log.Info("found no successor", "error", err)
+	}
+}
+
+// leftOutLinger outlasts a round of the coordinator's calls to the nodes whose disks are unread.
+const leftOutLinger = 10 * time.Second
+
+// lingerIfLeftOut keeps only the peer port open for a moment, if a recovery may have left this node out. Its disk
+// may have the only record of a takedown, and the node will not start on this folder again.
+func (n *node) lingerIfLeftOut(ctx context.Context, server *origin.Server) {
+	if n.consensus.History().Recovered() && !roster.Leaving(n.ledger, n.Self) {
+		server.Close()
+		sleep.For(ctx, leftOutLinger)
 	}
 }

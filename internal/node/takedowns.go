@@ -5,7 +5,6 @@ import (
 	"errors"
 	"time"
 
-	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/ledger/readlease"
 	"github.com/wick-cluster/wick/internal/sleep"
 )
@@ -22,7 +21,7 @@ type stoppingLease struct {
 	isStopping func() bool
 }
 
-func (l stoppingLease) AwaitTakedown(ctx context.Context) ([]member.ID, error) {
+func (l stoppingLease) AwaitTakedown(ctx context.Context) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	go func() {
@@ -32,9 +31,9 @@ func (l stoppingLease) AwaitTakedown(ctx context.Context) ([]member.ID, error) {
 			}
 		}
 	}()
-	unconfirmed, err := l.Keeper.AwaitTakedown(ctx)
+	err := l.Keeper.AwaitTakedown(ctx)
 	if err != nil && ctx.Err() != nil {
 		err = context.Cause(ctx)
 	}
-	return unconfirmed, err
+	return err
 }

@@ -2,31 +2,29 @@ package node
 
 import (
 	"context"
+	"fmt"
 	"slices"
-	"sync"
 
+	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/cluster/peer"
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/operate/admin"
 	"github.com/wick-cluster/wick/internal/operate/admin/roster"
 )
 
-// lentTrust has the authorities that the operator has the node accept while it catches up.
-type lentTrust struct {
-	mu          sync.Mutex // also keeps an older trust from replacing a newer one
-	authorities []peer.Authority
-}
+// The cluster file says whom the node trusts. The ledger and the disk only take trust away.
 
-// followTrust has the network judge certificates by the ledger, now and after each change.
+// followTrust has the network judge certificates by the ledger, now and after each change. What the disk has
+// revoked counts at once, since a ledger that went back may wait long for a majority with which to merge it.
 func (n *node) followTrust() {
 	changed := n.watchLedger(func(c ledger.Change) bool { return c.Settings || c.Restored })
-	n.net.JudgeGrants(func(grant string) bool { return admin.GrantHolds(n.ledger, grant) })
-	n.applyTrust()
+	onDisk := admin.AuthoritiesRevokedBy(n.decisions.Revocations())
+	n.applyTrust(onDisk)
 	n.spawn(func(ctx context.Context) {
 		for {
 			select {
 			case <-changed:
-				n.applyTrust()
+				n.applyTrust(onDisk)
 			case <-ctx.Done():
 				return
 			}
@@ -34,29 +32,14 @@ func (n *node) followTrust() {
 	})
 }
 
-func (n *node) applyTrust() {
-	n.lent.mu.Lock()
-	defer n.lent.mu.Unlock()
-	trust := peer.Trust{Authorities: slices.Concat(admin.Authorities(n.ledger), n.lent.authorities)}
+func (n *node) applyTrust(endedOnDisk []peer.Authority) {
+	trust := peer.Trust{Ended: append(admin.RevokedAuthorities(n.ledger), endedOnDisk...), ReplacedJoins: n.ledger.ReplacedJoins()}
 	for _, id := range roster.Removed(n.ledger) {
 		trust.Removed.Add(id)
 	}
 	n.net.SetTrust(trust)
-}
-
-// lendTrust has the network accept further authorities, until end is called. Several loans may overlap.
-func (n *node) lendTrust(authorities []peer.Authority) (end func()) {
-	n.lent.mu.Lock()
-	n.lent.authorities = append(n.lent.authorities, authorities...)
-	n.lent.mu.Unlock()
-	n.applyTrust()
-	return func() {
-		n.lent.mu.Lock()
-		for _, authority := range authorities {
-			i := slices.Index(n.lent.authorities, authority)
-			n.lent.authorities = slices.Delete(n.lent.authorities, i, i+1)
-		}
-		n.lent.mu.Unlock()
-		n.applyTrust()
+	n.mayBeRemoved.Store(len(roster.InDoubt(n.ledger, []member.Member{{ID: n.Self}})) > 0)
+	if slices.Contains(trust.Ended, n.net.Authority()) {
+		n.halt(fmt.Errorf(`"wick secret rotate" has ended the secret of this node's cluster file: copy the newest file over %s, and start it again`, n.ClusterPath))
 	}
 }

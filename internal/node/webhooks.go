@@ -2,15 +2,17 @@ package node
 
 import (
 	"context"
+	"time"
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/operate/webhook"
+	"github.com/wick-cluster/wick/internal/sleep"
 )
 
 func (n *node) sendWebhooks(ctx context.Context) {
 	webhook.Config{
 		Ledger: n.ledger, Leading: n.servingEpoch, Barrier: n.consensus.Barrier, Commit: n.commit.Commit,
-		AwaitTakedown: n.readLease.AwaitTakedown, Notes: n.store, Transport: webhook.NewTransport(), Log: n.Log,
+		AwaitTakedown: n.awaitTakedownEverywhere, Notes: n.store, Transport: webhook.NewTransport(), Log: n.Log,
 	}.Run(ctx)
 }
 
@@ -21,4 +23,15 @@ func (n *node) servingEpoch() member.Epoch {
 		return 0
 	}
 	return epoch
+}
+
+// awaitTakedownEverywhere goes on waiting for the nodes that a recovery missed, where an operator's command fails.
+// A failure would hold up the hook's other events too.
+func (n *node) awaitTakedownEverywhere(ctx context.Context) error {
+	for n.ledger.Doubts().MayServe() != nil {
+		if !sleep.For(ctx, time.Second) {
+			return ctx.Err()
+		}
+	}
+	return n.readLease.AwaitTakedown(ctx)
 }

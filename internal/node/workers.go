@@ -4,16 +4,16 @@ import (
 	"context"
 	"encoding/json"
 	"net/http"
-	"slices"
 	"time"
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/cluster/peer"
 	"github.com/wick-cluster/wick/internal/dispatch/directory"
-	"github.com/wick-cluster/wick/internal/encode/source"
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/media"
 	"github.com/wick-cluster/wick/internal/operate/admin"
+	"github.com/wick-cluster/wick/internal/recovery/merger"
+	"github.com/wick-cluster/wick/internal/source"
 )
 
 // tokenPatience is how long the node tries to confirm that it is current, before it judges a worker's token.
@@ -23,6 +23,11 @@ const tokenPatience = 2 * time.Second
 func (n *node) welcomeWorkers(flawed func(media.TitleID, string)) {
 	publisher := directory.Publish(n.net, n.directory, n.grantWorker)
 	n.consensus.OnLeader(func(member.ID, member.Epoch) { publisher.Hurry() })
+	n.ledger.Watch(func(change ledger.Change) {
+		if change.Shares {
+			publisher.Hurry()
+		}
+	})
 	peer.HandleCall(n.net, source.FlawPath, func(_ context.Context, _ member.ID, f source.Flaw) (struct{}, error) {
 		flawed(f.Track, f.Reason)
 		return struct{}{}, nil
@@ -33,12 +38,8 @@ func (n *node) welcomeWorkers(flawed func(media.TitleID, string)) {
 func (n *node) directory() directory.Directory {
 	d := directory.Directory{History: n.consensus.History(), Members: n.net.Members(), Room: n.demand.Room(), Builds: n.popularBuilds()}
 	d.Coordinator, d.Epoch = n.consensus.Leader()
-	if n.ledger.Has(member.Version6) {
-		d.Authority, d.Authorities = n.net.Authority(), admin.Authorities(n.ledger)
-		if !slices.Contains(d.Authorities, d.Authority) {
-			d.Authorities = slices.Insert(d.Authorities, 0, d.Authority)
-		}
-	}
+	d.Shares = n.ledger.Shares()
+	d.Authority, d.Authorities = n.net.Authority(), append(n.net.Outgoing(), n.net.Authority())
 	for _, m := range d.Members {
 		if n.demand.Up(m.ID) {
 			d.Up.Add(m.ID)
@@ -57,7 +58,7 @@ func (n *node) serveSuccessions(w http.ResponseWriter, r *http.Request) {
 	if !n.mayAnswer(r.Context(), time.Now()) || n.awaitsRestore() {
 		w.WriteHeader(http.StatusServiceUnavailable)
 	}
-	_ = json.NewEncoder(w).Encode(admin.Successions(n.ledger)) // the worker asks again
+	_ = json.NewEncoder(w).Encode(merger.Successions(n.ledger)) // the worker asks again
 }
 
 // grantWorker judges a worker's token. A refusal ends the worker, so only a ledger that is proved current gives one.
@@ -66,9 +67,6 @@ func (n *node) grantWorker(ctx context.Context, token string) (string, error) {
 	defer cancel()
 	if !n.mayAnswer(ctx, time.Now().Add(tokenPatience)) || n.awaitsRestore() {
 		return "", errCatchingUp
-	}
-	if !n.ledger.Has(member.Version5) {
-		return "", ledger.ErrUpgrading
 	}
 	if grant, known := admin.WorkerGrant(n.ledger, token); known {
 		return grant, nil

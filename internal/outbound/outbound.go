@@ -11,6 +11,8 @@ import (
 	"net"
 	"net/http"
 	"time"
+
+	"github.com/wick-cluster/wick/internal/tcp"
 )
 
 const (
@@ -35,11 +37,10 @@ func New() Transport {
 
 // Dial opens a connection that discards its unsent bytes when it closes. Otherwise the kernel goes on sending a request
 // that was given up, for minutes, and it may arrive after a later one.
-func Dial(ctx context.Context, network, address string) (net.Conn, error) {
-	dialer := net.Dialer{Timeout: dialTimeout}
-	conn, err := dialer.DialContext(ctx, network, address)
-	if tcp, ok := conn.(*net.TCPConn); ok {
-		_ = tcp.SetLinger(0) // it fails only if the connection has, which its first use shows
+func Dial(ctx context.Context, _, address string) (net.Conn, error) {
+	conn, err := tcp.Default.Dial(ctx, &net.Dialer{Timeout: dialTimeout}, address)
+	if socket, ok := conn.(*net.TCPConn); ok {
+		_ = socket.SetLinger(0) // it fails only if the connection has, which its first use shows
 	}
 	return conn, err
 }

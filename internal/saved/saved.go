@@ -3,6 +3,8 @@
 package saved
 
 import (
+	"slices"
+
 	"github.com/fxamacker/cbor/v2"
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
@@ -10,7 +12,7 @@ import (
 	"github.com/wick-cluster/wick/internal/media"
 )
 
-// Record says that a segment is saved. Its digest, size and epoch never change.
+// Record says that a segment is saved. Its digest and size never change, nor does its epoch unless it is pruned.
 type Record struct {
 	Digest  media.Digest
 	Size    uint32
@@ -22,10 +24,23 @@ type Record struct {
 // Evicted reports whether the archive alone holds the segment.
 func (r Record) Evicted() bool { return r.Facts.Archived && len(r.Holders) == 0 }
 
+// InReach reports whether a node that is up, or the archive, should have the segment. It takes the archive's state.
+// One that the cluster writes to has every segment, and a borrowed one only those whose records say so.
+func (r Record) InReach(isUp func(member.ID) bool, archive ArchiveState) bool {
+	mayBeArchived := archive.IsWritten || r.Facts.Archived
+	inArchive := mayBeArchived && !archive.Fails
+	return inArchive || slices.ContainsFunc(r.Holders, isUp)
+}
+
+// ArchiveState is what a node knows of the cluster's archive.
+type ArchiveState struct{ IsWritten, Fails bool }
+
 // Facts are the optional part of a record. A record that has any needs version 2.
 type Facts struct {
 	Checksum media.Checksum `cbor:"1,keyasint,omitempty"` // of the bytes, and quicker to check than Digest
 	Archived bool           `cbor:"2,keyasint,omitempty"` // an archive holds the bytes
+	// Pruned says that only the hash is kept. The segment is then unsaved, and few reads of a ledger show its record.
+	Pruned bool `cbor:"3,keyasint,omitempty"`
 }
 
 // plainRecord is a record on the wire, where it is an array. Facts, if there are any, are a fifth element.

@@ -31,7 +31,7 @@ import (
 	"github.com/wick-cluster/wick/test/rig"
 )
 
-func TestMain(m *testing.M) { rig.Main(m) }
+func TestMain(m *testing.M) { rig.MainWithoutVideo(m) }
 
 const (
 	diskMiB  = 192
@@ -104,6 +104,29 @@ func (e *evening) play(bytes int, last func()) {
 	}
 	e.Note("played %d MiB, and no disk has had less than %d MiB free", e.progress()>>20, e.leastFree>>20)
 	last()
+}
+
+// fill is play with no deadline. Each title has a viewer who plays on once its segment is saved, and so is never refused.
+func (e *evening) fill(bytes int) {
+	for ; e.played < bytes; e.asked += uint32(len(e.titles)) {
+		var keys []media.Key
+		for _, title := range e.titles {
+			keys = append(keys, title.At(e.asked/uint32(len(e.titles))))
+		}
+		atOnce := len(keys)
+		if e.asked == 0 { // a start takes 8 of the 48 slots
+			atOnce = 3
+		}
+		for some := range slices.Chunk(keys, atOnce) {
+			for i, pending := range rig.BeginAll(some, e.Nodes...) {
+				reply := <-pending
+				e.saved[some[i]], e.played = reply.Whole(e.t), e.played+reply.Size
+				rig.Await(e.t, some[i].String()+" is saved", func() bool {
+					return !slices.ContainsFunc(e.Nodes, func(n *rig.Node) bool { return !n.Record(some[i]).Saved })
+				})
+			}
+		}
+	}
 }
 
 func (e *evening) progress() int {
@@ -237,15 +260,10 @@ func TestACatalogueFiveTimesTheDisks(t *testing.T) {
 	e.requireNothingLost()
 }
 
-// forgetUploads spares a deletion the minute that it would wait for an upload which a kill happened to cut short.
-func forgetUploads(t *testing.T, n *rig.Node) {
-	rig.Run(t, "rm", "-f", filepath.Join(n.Data, "segments", "v1", "uploads.1"))
-}
-
 func TestAnArchiveOutlivesTheLedgerAndEndsWithItsTitles(t *testing.T) {
 	rig.Parallel(t)
 	e := begin(t)
-	e.play(allDisks, func() {})
+	e.fill(allDisks)
 	keys := e.evicted(9)
 	backup := filepath.Join(t.TempDir(), "ledger.backup")
 	e.Wick("ledger", "backup", backup)
@@ -253,7 +271,6 @@ func TestAnArchiveOutlivesTheLedgerAndEndsWithItsTitles(t *testing.T) {
 	rig.Kill(e.Nodes...)
 	for _, n := range e.Nodes {
 		rig.Run(t, "rm", "-r", filepath.Join(n.Data, "raft"), filepath.Join(n.Data, "ledger"))
-		forgetUploads(t, n)
 		n.Start()
 		rig.Await(t, n.ID+" answers", func() bool { return n.Get("/readyz").Err == nil })
 	}
@@ -281,7 +298,6 @@ func TestAnArchiveOutlivesTheLedgerAndEndsWithItsTitles(t *testing.T) {
 
 	absent, kept := e.Nodes[2], e.titles[0].Title
 	absent.Kill()
-	forgetUploads(t, absent)
 	e.Coordinator(e.Except(absent)...)
 	e.bucket.Fail(buckettest.Refusing)
 	command := []string{"catalog", "delete", "--yes"}

@@ -68,6 +68,9 @@ func TestABackupHoldsNoSecretAndStillRestoresItsSources(t *testing.T) {
 }
 
 func TestABackupIsNotReplacedByOneThatKnowsLess(t *testing.T) {
+	if rig.Simulates(t, TestABackupIsNotReplacedByOneThatKnowsLess) {
+		return
+	}
 	rig.Parallel(t)
 	c := rig.Up(t, rig.Options{})
 	saved, file := c.Save(3), filepath.Join(t.TempDir(), "ledger.backup")

@@ -13,6 +13,9 @@ import (
 )
 
 func TestProtectedAndStagedTitlesPassTheCheck(t *testing.T) {
+	if rig.Simulates(t, TestProtectedAndStagedTitlesPassTheCheck) {
+		return
+	}
 	rig.Parallel(t)
 	c := rig.Up(t, rig.Options{Catalog: "id,duration\nlocked,600\nrecut,600\n"})
 	c.Wick("catalog", "protect", "locked", "--key", strings.Repeat("1", 32)+":"+strings.Repeat("2", 32))

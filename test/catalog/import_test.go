@@ -51,8 +51,8 @@ func importCSV(c *rig.Cluster, rows string, flags ...string) string {
 func TestOneBadFileStopsNothing(t *testing.T) {
 	rig.Parallel(t)
 	folder, content := filepath.Join(t.TempDir(), "videos"), film(t, 9)
-	for _, name := range []string{"touched", "edited", "plain"} {
-		put(t, filepath.Join(folder, name+".mp4"), content)
+	for i, name := range []string{"touched", "edited", "plain"} {
+		put(t, filepath.Join(folder, name+".mp4"), videotest.Tagged(content, i))
 	}
 	c := rig.Up(t, rig.Options{Slots: 2, Flags: []string{"--catalog", folder}})
 	restart := func() (said string) {
@@ -133,7 +133,7 @@ func TestNoMistakeInACataloguePublishesTheTestPicture(t *testing.T) {
 	clip := put(t, filepath.Join(t.TempDir(), "=1+1.mp4"), film(t, 5))
 	c := rig.Up(t, rig.Options{Slots: 2})
 	for rows, cause := range map[string]string{
-		"id,duration,url\nfilm,5," + clip + "\n":             `the column "url" holds paths`,
+		"id,duration,url\nfilm,5," + clip + "\n":             `name it "source"`,
 		"id,duration,source\nclip,5," + clip + "\nfilm,5,\n": `title film: its "source" is empty`,
 	} {
 		_, err := c.Nodes[0].API.Import(t.Context(), api.Catalog{CSV: []byte(rows)}, nil)

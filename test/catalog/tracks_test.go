@@ -8,6 +8,7 @@ import (
 	"path"
 	"path/filepath"
 	"regexp"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -87,12 +88,21 @@ func TestATitleGetsAndLosesTracksAndEncodesNothingTwice(t *testing.T) {
 	}
 	assert.EqualValues(t, 9, c.Metric("wick_segments_saved_total"))
 
+	c.Note("a new sidecar could be the removed one")
+	subtitles(t, filepath.Join(library, "film.nl.srt"), "Hallo!")
+	_, code, _ := strings.Cut(c.Refuses("catalog", "import", c.WriteFile("again.csv", rows), "--replace"), "add: --take ")
+	assert.Contains(t, importCSV(c, rows, "--replace", "--leave", strings.TrimSpace(code)), "1 replaced")
+	assert.Len(t, openings(t, n), len(first)+2)
+
 	c.Note("the added file is lost")
 	require.NoError(t, os.Remove(dub))
 	n.Get(added["audio2"]).Whole(t)
 }
 
 func TestRemovingATrackCalledTwoDotsDeletesNoTitle(t *testing.T) {
+	if rig.Simulates(t, TestRemovingATrackCalledTwoDotsDeletesNoTitle) {
+		return
+	}
 	rig.Parallel(t)
 	n := rig.Up(t, rig.Options{Catalog: "id,duration\nfilm,8\n"}).Nodes[0]
 

@@ -9,7 +9,6 @@ import (
 	"encoding/json"
 	"io"
 	"net/http"
-	"net/http/httptest"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -44,10 +43,12 @@ func (rc *receiver) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 }
 
 func TestAWebhookHearsOfATitlesLifeThoughItAndTheCoordinatorFail(t *testing.T) {
+	if rig.Simulates(t, TestAWebhookHearsOfATitlesLifeThoughItAndTheCoordinatorFail) {
+		return
+	}
 	rig.Parallel(t)
 	rc := &receiver{}
-	server := httptest.NewServer(rc)
-	t.Cleanup(server.Close)
+	server := rig.Serve(t, rc)
 	c := rig.Up(t, rig.Options{Catalog: rig.Titles(1, 4)})
 	secret := strings.TrimSpace(c.Wick("webhook", "add", "cms", server.URL+"/wick?password=hidden"))
 	key, err := base64.StdEncoding.DecodeString(strings.TrimPrefix(secret, "whsec_"))
@@ -82,5 +83,16 @@ func TestAWebhookHearsOfATitlesLifeThoughItAndTheCoordinatorFail(t *testing.T) {
 
 	c.Wick("catalog", "delete", "t00001", "--yes")
 	await("title.gone")
+
+	heardResync := func() bool {
+		_, heard := rc.requests.Load(" catalog.resync")
+		return heard
+	}
+	require.False(t, heardResync(), "some node has run all along")
+	rig.Kill(c.Nodes...)
+	for _, n := range c.Nodes {
+		n.Start()
+	}
+	rig.Await(t, "the receiver hears of the cold start", heardResync)
 	require.Contains(t, c.Wick("webhook", "remove", "cms"), "Removed")
 }

@@ -241,7 +241,7 @@ func (w *week) deletion() {
 	})
 	require.Empty(w.t, w.copiesLeft(w.Except(away)...))
 	away.Start()
-	assert.Contains(w.t, w.Wick("catalog", "delete", "t00003", "--yes", "--wait"), "The last copy is gone.")
+	assert.Contains(w.t, w.Wick("catalog", "delete", "t00003", "--yes", "--wait"), "The last copy is gone from the cluster.")
 	require.Empty(w.t, w.copiesLeft(w.Nodes...))
 
 	w.Note("that node returns on a folder from before the deletion")
@@ -276,6 +276,7 @@ func (w *week) expiry() {
 	time.Sleep(time.Until(ends) - 100*time.Millisecond)
 	coordinator.Kill()
 	time.Sleep(time.Until(ends))
+	w.audience.TakenDown("t00004") // each node goes by its own clock, which is this one
 	w.gone(paths, w.Except(coordinator)...)
 	coordinator.Start()
 	w.Coordinator()

@@ -161,7 +161,7 @@ func TestSignedURLsAreCachedUntilTheyExpire(t *testing.T) {
 	edge.get(segment, http.StatusForbidden, "MISS")
 
 	brief := sign(c.Nodes[0], api.SignRequest{TTL: 5, Window: 1})
-	edge.get(segmentOf(brief.Path), ok, "MISS")
+	edge.get(segmentOf(brief.Path), ok, "HIT") // so does a URL with another expiry
 	time.Sleep(time.Until(brief.Expires) - 2*time.Second)
 	edge.get(segmentOf(brief.Path), ok, "HIT")
 

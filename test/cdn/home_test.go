@@ -3,6 +3,7 @@
 package cdn
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -50,4 +51,25 @@ func TestTheBalancerSpreadsACrowd(t *testing.T) {
 	for _, n := range c.Nodes {
 		require.InDelta(t, requests/4, n.Metric("wick_copy_fetches_total"), requests/8, n.ID)
 	}
+}
+
+func TestAZonesOwnFrontKeepsViewersAndMostReadsInThatZone(t *testing.T) {
+	rig.Parallel(t)
+	const segments = 25
+	c := rig.Up(t, rig.Options{Nodes: 6, BytesScale: 0.05, Catalog: rig.Titles(1, 4*segments), Flags: []string{"--public", "--cache", "1", "--zones", "3"}})
+	c.Wick("warm", "t00001", "--wait")
+	zone := []*rig.Node{c.Nodes[0], c.Nodes[3]}
+	front, heldElsewhere := c.Front(zone...), 0.0
+	for _, r := range media.Ladder {
+		for index := range uint32(segments) {
+			key := c.Named(media.Key{Title: "t00001", Rendition: r, Index: index})
+			rig.Get(t.Context(), front.Balancer+rig.Path(key)).Whole(t)
+			if !slices.ContainsFunc(zone[0].Holders(key), func(n *rig.Node) bool { return slices.Contains(zone, n) }) {
+				heldElsewhere++
+			}
+		}
+	}
+	require.Zero(t, c.Metric("wick_copy_fetches_total", c.Except(zone...)...))
+	require.InDelta(t, heldElsewhere, c.Metric("wick_copy_cross_zone_fetches_total"), 10, "a hedge may leave the zone too")
+	require.Less(t, heldElsewhere, 0.55*segments*float64(len(media.Ladder)), "a third, were the copies spread evenly")
 }

@@ -17,8 +17,8 @@ import (
 
 func TestALicensedTitleFromEmbargoToTakedown(t *testing.T) {
 	master := videotest.Make(t, "film.mp4", "-c:v libx264 -preset veryfast -g 60 -sc_threshold 0 -c:a aac",
-		videotest.Video("640:360", "30", 240), videotest.Audio(48000, 8))
-	dub := videotest.Make(t, "dub.wav", "", videotest.Audio(48000, 8))
+		videotest.Video("640:360", "30", 240), rig.Tone(440)+",atrim=end=8")
+	dub := videotest.Make(t, "dub.wav", "", rig.Tone(1000)+",atrim=end=8")
 	c := rig.Up(t, rig.Options{Flags: []string{"--public"}})
 	edge := startFront(t, c)
 	c.Wick("profile", "set", "own", "--rungs", "240,source")

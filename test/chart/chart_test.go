@@ -17,7 +17,7 @@ import (
 
 const everything = "found=true,workers.enabled=true,workers.autoscaling.prometheusURL=http://prometheus:9090," +
 	"ingress.host=media.example.com,ingress.className=nginx,ingress.tlsSecret=tls,podMonitor.enabled=true," +
-	"envFromSecrets={bucket},image.pullSecrets={registry},members.storage.class=fast," +
+	"envFromSecrets={bucket},image.pullSecrets={registry},members.storage.class=fast,members.zoneKey=topology.kubernetes.io/zone," +
 	"volumes[0].name=films,volumeMounts[0].name=films,env.WICK_PUBLIC=true"
 
 func helm(t *testing.T, args ...string) (string, error) {
@@ -46,6 +46,13 @@ func TestTheChart(t *testing.T) {
 		mounts := regexp.MustCompile(`name: cluster-files,?\s+mountPath:.*\n.*`).FindAllString(render(t), -1)
 		require.Len(t, mounts, 1)
 		assert.Contains(t, mounts[0], "subPathExpr: wick.$(POD_NAME).wick-members.cluster")
+	})
+	t.Run("spreads members over zones if asked", func(t *testing.T) {
+		zoned := render(t, "--set=members.zoneKey=zone", "--kube-version=1.31.0")
+		assert.Regexp(t, `topologySpreadConstraints:\s+- topologyKey: "zone"\s+maxSkew: 1`, zoned)
+		assert.Contains(t, zoned, "trafficDistribution: PreferClose")
+		assert.NotContains(t, render(t, "--set=members.zoneKey=zone", "--kube-version=1.30.0"), "trafficDistribution")
+		assert.NotRegexp(t, "topologySpreadConstraints|trafficDistribution", render(t, "--kube-version=1.31.0"))
 	})
 	t.Run("refuses wrong values", func(t *testing.T) {
 		for _, value := range []string{"member.replicas=5", "members.replicas=2", "workers.resources.requests.cpu=500m", "found=yes"} {

@@ -16,7 +16,7 @@ import (
 	"github.com/wick-cluster/wick/test/rig"
 )
 
-func TestMain(m *testing.M) { rig.Main(m) }
+func TestMain(m *testing.M) { rig.MainWithoutVideo(m) }
 
 // largestMinority is the coordinator and one more, of five.
 func largestMinority(c *rig.Cluster) []*rig.Node {

@@ -59,3 +59,18 @@ func TestLinksLeadSomewhere(t *testing.T) {
 		}
 	}
 }
+
+// A release's archive has the manual and little else of the repository.
+func TestTheManualLinksOnlyToWhatAReleaseHas(t *testing.T) {
+	script, err := fs.ReadFile(repository, "deploy/release.sh")
+	require.NoError(t, err)
+	packed := strings.Fields(regexp.MustCompile(`git ls-files -z (LICENSE[^']*)`).FindStringSubmatch(string(script))[1])
+	for page, targets := range matches(t, ".md", `\]\(([^):#]+)[)#]`) {
+		for _, target := range targets {
+			top, _, _ := strings.Cut(path.Join(path.Dir(page), target), "/")
+			if isOfManual := strings.HasPrefix(page, "docs/") || !strings.Contains(page, "/"); isOfManual {
+				assert.Contains(t, packed, top, "%s links to %s", page, target)
+			}
+		}
+	}
+}

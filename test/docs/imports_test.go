@@ -17,15 +17,15 @@ const module = "github.com/wick-cluster/wick/"
 // pure lists the packages of rules, which the simulation runs without sockets or processes.
 var pure = []string{
 	"internal/dispatch/admission", "internal/dispatch/audience", "internal/dispatch/fading", "internal/dispatch/gate", "internal/dispatch/inbox",
-	"internal/dispatch/prewarm", "internal/dispatch/queue", "internal/dispatch/wire", "internal/ledger", "internal/operate/catalog", "internal/serve/hls",
+	"internal/dispatch/prewarm", "internal/dispatch/queue", "internal/dispatch/wire", "internal/ledger", "internal/catalog", "internal/serve/hls",
 }
 
 // outside lists all that the packages under measure may know of wick.
-var outside = []string{"internal/media", "internal/operate/api", "internal/sleep"}
+var outside = []string{"internal/media", "internal/operate/api", "internal/sleep", "internal/tcp"}
 
 // folderRows gives each folder's row in the architecture page's table, counting from 1 at the top.
 func folderRows(t *testing.T) map[string]int {
-	page, err := fs.ReadFile(repository, "docs/architecture.md")
+	page, err := fs.ReadFile(repository, "docs/design/architecture.md")
 	require.NoError(t, err)
 	_, table, _ := strings.Cut(string(page), "## Folders")
 	table, _, _ = strings.Cut(table, "\n## ")
@@ -48,7 +48,7 @@ func TestImportsPointDown(t *testing.T) {
 	rows := folderRows(t)
 	for file, imports := range matches(t, ".go", `(?m)^(?:import |\t)(?:\w+ )?"([^" ]+)"$`) {
 		own := folderOf(file)
-		if strings.HasSuffix(file, "_test.go") || own == "test" {
+		if strings.HasSuffix(file, "_test.go") || own == "test" || own == "bench" {
 			continue
 		}
 		assert.NotZero(t, rows[own], "the table lacks the folder of %s", file)
@@ -59,7 +59,7 @@ func TestImportsPointDown(t *testing.T) {
 				banned := slices.Contains(pure, path.Dir(file)) && slices.Contains([]string{"net", "net/http", "os/exec"}, imported)
 				assert.False(t, banned, "%s imports %s", file, imported)
 			case folder == "measure":
-				assert.Contains(t, []string{"cmd", "estimate", "measure"}, own, "%s imports the viewers' %s", file, name)
+				assert.Contains(t, []string{"cli", "estimate", "measure"}, own, "%s imports the viewers' %s", file, name)
 			case own == "measure":
 				assert.Contains(t, outside, name, "%s sees the cluster from inside", file)
 			default:
@@ -87,5 +87,5 @@ func TestAWorkerImportsNoLedger(t *testing.T) {
 			}
 		}
 	}
-	assert.Subset(t, reached, []string{"internal/dispatch/gate", "internal/encode/source"})
+	assert.Subset(t, reached, []string{"internal/dispatch/gate", "internal/source"})
 }

@@ -41,11 +41,13 @@ type studio struct {
 
 // The tests run one at a time, because these encodes are real.
 func newStudio(t *testing.T, nodes int) *studio {
-	clip, catalog := rig.Clip(t, "320x180", 16), "id,source\n"
+	clip, catalog := rig.TinyClip(t, 16), "id,source\n"
 	for i := range titles {
 		catalog += fmt.Sprintf("film%d,%s\n", i, clip)
 	}
-	s := &studio{Cluster: rig.Up(t, rig.Options{Nodes: nodes, Slots: 4, Catalog: catalog}), t: t, encoders: map[*rig.Node]videotest.Tampered{}}
+	// With more memory, each node would keep filling 640 MiB for starts in 1080p, which took a busy host up to 3 s of CPU.
+	options := rig.Options{Nodes: nodes, Slots: 4, Catalog: catalog, Flags: []string{"--encode-memory", "2400"}}
+	s := &studio{Cluster: rig.Up(t, options), t: t, encoders: map[*rig.Node]videotest.Tampered{}}
 	if !need.HasCores(t, coresForRealViewers) {
 		s.Wick("catalog", "import", s.WriteFile("stand-ins.csv", rig.Titles(5000, 600)))
 	}
@@ -55,6 +57,7 @@ func newStudio(t *testing.T, nodes int) *studio {
 			n.Argv = append(n.Argv, "--encoder", s.encoders[n].Path)
 		}
 	})
+	s.AwaitIdleEncoders()
 	return s
 }
 
@@ -126,7 +129,7 @@ func TestFaultsWithRealEncodes(t *testing.T) {
 func TestFaultsWithEveryTrackOfAFilm(t *testing.T) {
 	need.Cores(t, 8)
 	s := newStudio(t, 5)
-	s.Wick("catalog", "import", s.WriteFile("film.csv", "id,source\nfilm,"+rig.Film(t)+"\n"))
+	s.Wick("catalog", "import", s.WriteFile("film.csv", "id,source\nfilm,"+rig.TinyFilm(t)+"\n"))
 	audience, saved := s.watch(), rig.Saved{}
 	tracks := []media.Rendition{media.R360, media.Audio.Track(0), media.Audio.Track(1), media.Subtitles.Track(0), media.Subtitles.Track(1)}
 	// during makes one segment of every track, and meanwhile lets a fault befall the coordinator.
@@ -153,7 +156,7 @@ func TestFaultsWithEveryTrackOfAFilm(t *testing.T) {
 
 	s.Note("every copy is lost")
 	s.restartWithoutCopies()
-	saved.ServedBy(s.Nodes...)
+	saved.RemadeBy(s.Nodes...)
 }
 
 func TestBrokenEncoderTakesOnlyItsNodeOutOfService(t *testing.T) {
@@ -217,7 +220,7 @@ func TestNodeThatMakesOtherBytesIsFoundOut(t *testing.T) {
 	liar, honest := s.Nodes[0], s.Nodes[1]
 	saved := s.loseAllCopies(9, liar)
 
-	saved.ServedBy(s.Nodes...)
+	saved.RemadeBy(s.Nodes...)
 	saved.AwaitRepair(honest)
 	assert.Contains(t, honest.Sees(liar).Fault, "different bytes")
 	assert.Empty(t, honest.Sees(honest).Fault)
@@ -226,7 +229,7 @@ func TestNodeThatMakesOtherBytesIsFoundOut(t *testing.T) {
 // So it is with a damaged source that decodes differently from run to run.
 func TestTitleThatGivesOtherBytesTakesNoNodeOutOfService(t *testing.T) {
 	s := newStudio(t, 3)
-	s.Wick("catalog", "import", s.WriteFile("odd.csv", "id,source\nodd,"+rig.Clip(t, "426x240", 32)+"\n"))
+	s.Wick("catalog", "import", s.WriteFile("odd.csv", "id,source\nodd,"+rig.ClipAtRate(t, "426x240", 32, 6)+"\n"))
 	honest, saved := s.Nodes[0], rig.Saved{}
 	for index := range uint32(8) {
 		key := media.Key{Title: "odd", Index: index}

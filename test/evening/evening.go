@@ -13,7 +13,9 @@ import (
 	"time"
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
+	"github.com/wick-cluster/wick/internal/cluster/share"
 	"github.com/wick-cluster/wick/internal/dispatch/admission"
+	"github.com/wick-cluster/wick/internal/dispatch/sharing"
 	"github.com/wick-cluster/wick/internal/measure/bench"
 	"github.com/wick-cluster/wick/internal/measure/bench/abr"
 	"github.com/wick-cluster/wick/internal/media"
@@ -37,6 +39,9 @@ type Config struct {
 	Slots     float64     // on nodes of about ten, of which there are at least three
 	NoPrewarm bool
 	Idle      time.Duration   // for which prewarm had every slot before the evening
+	Before    *bench.Config   // the audience of an evening just before that, if there was one
+	Prepares  bool            // idle slots make slow H.264 too
+	Archive   bool            // has every saved segment, so that the loss of nodes takes none
 	Prices    media.PriceList // of every title
 	// Threading is how much more a segment costs if its parts begin together. Real video does by about 0.15.
 	Threading float64
@@ -45,8 +50,10 @@ type Config struct {
 	Standby []media.Track // rungs that every title has beside its ladder
 	// The shares of viewers who drop their tickets, who obey steering, and who buffer 60 MB as hls.js does.
 	Nameless, Steered, Deep float64
-	CDN                     bool   // holds the Opened segments, so that no node sees requests for them
-	Opened                  uint32 // segments that are saved beforehand, at the start of every rung of every title
+	// The shares of viewers whose URLs have a Floor, and a low priority.
+	WithFloor, WithLowPriority float64
+	CDN                        bool   // holds the Opened segments, so that no node sees requests for them
+	Opened                     uint32 // segments that are saved beforehand, at the start of every rung of every title
 	// At FaultAt, if it is set, the coordinator is replaced and the share Lost of the nodes goes.
 	FaultAt time.Duration
 	Lost    float64
@@ -56,6 +63,12 @@ type Config struct {
 	Crawlers int // who each fetch one random segment of 1080p after another, and no playlist
 	// From SlowAt on, the coordinator takes Toil for each thing that it hears or says.
 	SlowAt, Toil time.Duration
+	// Groups come beside the bench's viewers, of whom there may then be none. They meet no lost node.
+	Groups []Group
+	// Holes, if set, has every rung of every title saved beforehand, but for this share of its segments.
+	Holes float64
+	// Sharing, if set, replaces the limits by which the cluster is divided.
+	Sharing sharing.Policy
 }
 
 // Minute is what happened in one minute, or in several.
@@ -65,7 +78,9 @@ type Minute struct {
 	Played, Stalled float64                  // seconds
 	Made, Fetched   float64                  // seconds of video
 	Lite, Source    float64                  // seconds that were played in those rungs
+	Prepared        float64                  // and in prepared ones
 	Slots, Busy     float64                  // slot seconds: all, and those for viewers
+	Booked          float64                  // slot seconds, by the coordinator's reckoning
 	Toiled          float64                  // seconds of the coordinator's
 	Saved           int                      // segments
 
@@ -75,6 +90,8 @@ type Minute struct {
 	LateRefusals    int             // new viewers who were refused only after the promised time
 	Shed            int             // refusals of viewers who were watching
 	Requests, Slow  int             // for segments: all, and those that waited for over 3 s
+
+	Ranks [LowPriority + 1]RankMinute
 }
 
 // Sum adds minutes up.
@@ -83,11 +100,15 @@ func Sum(minutes []Minute) (sum Minute) {
 		for rungs, n := range m.Arrivals {
 			sum.Arrivals[rungs] += n
 		}
+		for rank, part := range m.Ranks {
+			sum.Ranks[rank].add(part)
+		}
 		sum.Got, sum.Wanted, sum.Played, sum.Stalled = sum.Got+m.Got, sum.Wanted+m.Wanted, sum.Played+m.Played, sum.Stalled+m.Stalled
 		sum.Slots, sum.Busy, sum.Toiled, sum.Saved = sum.Slots+m.Slots, sum.Busy+m.Busy, sum.Toiled+m.Toiled, sum.Saved+m.Saved
 		sum.Cold, sum.Late, sum.LateSeeks = append(sum.Cold, m.Cold...), sum.Late+m.Late, sum.LateSeeks+m.LateSeeks
-		sum.Dropped, sum.Made = sum.Dropped+m.Dropped, sum.Made+m.Made
+		sum.Dropped, sum.Made, sum.Booked = sum.Dropped+m.Dropped, sum.Made+m.Made, sum.Booked+m.Booked
 		sum.Fetched, sum.Lite, sum.Source = sum.Fetched+m.Fetched, sum.Lite+m.Lite, sum.Source+m.Source
+		sum.Prepared += m.Prepared
 		sum.LateRefusals, sum.Shed, sum.Requests, sum.Slow = sum.LateRefusals+m.LateRefusals, sum.Shed+m.Shed, sum.Requests+m.Requests, sum.Slow+m.Slow
 	}
 	return sum
@@ -124,21 +145,37 @@ type world struct {
 	arrived int     // viewers so far
 	nodes   []*node // those that are alive first
 	alive   int
-	leader  *coordinator // nil in a failover
+	leader  *node // nil in a failover
+	epoch   member.Epoch
+	shares  *share.Table
 	minutes []Minute
+
+	outcomes []Outcome // of the Groups
+	cache    cache
 }
 
 // Run plays an evening, and reports on each of its minutes.
 func Run(c Config) ([]Minute, error) {
-	visits, err := bench.Visits(c.Config, c.Catalogue)
-	if err != nil {
-		return nil, err
+	minutes, _, err := RunGroups(c)
+	return minutes, err
+}
+
+// RunGroups is Run, and also reports on each of the Groups. The minutes leave their clients out.
+func RunGroups(c Config) (_ []Minute, _ []Outcome, err error) {
+	var visits []bench.Visit
+	if c.Viewers > 0 || len(c.Groups) == 0 {
+		visits, err = bench.Visits(c.Config, c.Catalogue)
+		if err != nil {
+			return nil, nil, err
+		}
 	}
 	end := c.Ramp + c.Duration
 	w := &world{
 		Config: c, Library: newLibrary(c.Catalogue, c.Prices, c.Standby), random: rand.New(rand.NewPCG(c.Seed, 0)), Timeline: model.Timeline{Now: -time.Second},
 		alive: max(3, int(c.Slots/10)), minutes: make([]Minute, (end+time.Minute-1)/time.Minute),
+		cache: cache{held: map[media.Key]bool{}, waiting: map[media.Key][]*fetch{}},
 	}
+	w.sparse = c.Sparse
 	for i := range w.alive {
 		w.nodes = append(w.nodes, w.newNode(member.ID(i+1), (int(c.Slots)+i)/w.alive))
 	}
@@ -147,8 +184,11 @@ func Run(c Config) ([]Minute, error) {
 			w.Save(media.Key{Title: row.ID, Rendition: media.Ladder[i/c.Opened], Index: i % c.Opened})
 		}
 	}
-	w.prewarmWhileIdle()
-	w.lead(1)
+	w.saveAllButHoles()
+	if err := w.prewarmWhileIdle(); err != nil {
+		return nil, nil, err
+	}
+	w.lead()
 	for _, row := range w.rows[len(w.rows)-c.Burst:] {
 		visits = append(visits, bench.Visit{Title: row.ID, Player: abr.Fixed{}, Legs: []bench.Leg{{From: c.BurstAt, To: c.BurstAt, Rendition: media.R1080}}})
 	}
@@ -161,8 +201,24 @@ func Run(c Config) ([]Minute, error) {
 	if c.FaultAt > 0 {
 		w.At(c.FaultAt, w.fail)
 	}
+	w.scheduleGroups()
 	w.RunUntil(end - 1)
-	return w.minutes, nil
+	return w.minutes, w.outcomes, nil
+}
+
+func (w *world) saveAllButHoles() {
+	if w.Holes == 0 {
+		return
+	}
+	for _, row := range w.rows {
+		for _, rung := range media.Ladder {
+			for index := range row.Plan.Segments() {
+				if w.random.Float64() >= w.Holes {
+					w.Save(media.Key{Title: row.ID, Rendition: rung, Index: index})
+				}
+			}
+		}
+	}
 }
 
 func (w *world) Time() time.Time { return time.Unix(1e9, 0).Add(w.Now) }
@@ -183,10 +239,13 @@ func (w *world) every(period time.Duration, run func() bool) {
 func (w *world) anyNode() *node { return w.nodes[w.random.IntN(w.alive)] }
 
 func (w *world) fail() {
-	epoch := w.leader.epoch
-	w.leader, w.alive, w.lost = nil, w.alive-int(w.Lost*float64(w.alive)+0.5), w.Lost*w.Lost
+	w.leader.scheduler.StepDown(w.epoch)
+	w.leader, w.alive = nil, w.alive-int(w.Lost*float64(w.alive)+0.5)
+	if !w.Archive {
+		w.lost = w.Lost
+	}
 	for _, n := range w.nodes[w.alive:] {
 		n.die()
 	}
-	w.In(failover, func() { w.lead(epoch + 1) })
+	w.In(failover, w.lead)
 }

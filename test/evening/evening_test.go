@@ -12,6 +12,7 @@ import (
 	"github.com/wick-cluster/wick/internal/dispatch/admission"
 	"github.com/wick-cluster/wick/internal/known"
 	"github.com/wick-cluster/wick/internal/measure/bench"
+	"github.com/wick-cluster/wick/internal/need"
 	"github.com/wick-cluster/wick/internal/operate/api"
 	"github.com/wick-cluster/wick/test/evening"
 )
@@ -40,6 +41,7 @@ func run(t *testing.T, c evening.Config) []evening.Minute {
 }
 
 func play(t *testing.T, c evening.Config) []evening.Minute {
+	need.FullRun(t, "a whole evening takes up to a minute of CPU")
 	t.Parallel()
 	minutes, err := evening.Run(c)
 	require.NoError(t, err)
@@ -224,7 +226,6 @@ func TestACoordinatorThatIsShortOfCPULetsInOnlyThoseWhomItCanServe(t *testing.T)
 	c.Burst, c.Toil = 0, 3*290*time.Microsecond
 	all := evening.Sum(play(t, c))
 	assert.Positive(t, all.Arrivals[0], "refusals")
-	assert.Zero(t, all.LateRefusals+all.Shed, "broken promises")
+	assert.Zero(t, all.Late+all.LateRefusals+all.Shed, "broken promises")
 	assert.Less(t, all.Stalls(), 0.001)
-	known.Excess(t, all.Late, 0, 10)
 }

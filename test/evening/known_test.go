@@ -54,7 +54,7 @@ func TestACrawlerShortensNoMoreLaddersWhileSlotsAreShort(t *testing.T) {
 		lost += (wholeLadders(0) - wholeLadders(4)) / evenings
 	}
 	t.Logf("the crawlers cost %.1f%% of viewers their whole ladder", 100*lost)
-	known.Excess(t, lost, 0, 0.045)
+	assert.LessOrEqual(t, lost, 0.0)
 }
 
 func TestTheLossOfTwoNodesOfFiveStallsNobody(t *testing.T) {

@@ -18,8 +18,9 @@ type Library struct {
 	rows     []*media.Title
 	titles   map[media.TitleID]*title
 	total    float64
+	sparse   float64 // as in Config
 	settings map[string][]byte
-	// Once nodes are lost, so is a share of the segments that were saved by then, until they are made again.
+	// Once this share of the nodes is lost, so is each segment with all its copies among them, until it is made again.
 	lost  float64
 	since map[media.Key]bool
 }
@@ -68,15 +69,22 @@ func (l *Library) Save(key media.Key) {
 	}
 }
 
+// manyNodes is the size of the cluster whose losses the model stands for, though it has few.
+const manyNodes = 200
+
 // The holders of a segment that is within reach, and of one that is not.
 var reached, gone = []member.ID{1, 2}, []member.ID{0}
 
 // Record implements demand.Ledger.
 func (l *Library) Record(key media.Key) (ledger.Record, bool, error) {
-	if l.lost > 0 && !l.since[key] && float64(crc32.ChecksumIEEE([]byte(key.String()))) < l.lost*math.MaxUint32 {
+	if l.lost > 0 && !l.since[key] && float64(crc32.ChecksumIEEE([]byte(key.String()))) < math.Pow(l.lost, float64(key.Rendition.Form().Copies(manyNodes)))*math.MaxUint32 {
 		return ledger.Record{Holders: gone}, l.Has(key), nil
 	}
-	return ledger.Record{Holders: reached}, l.Has(key), nil
+	record := ledger.Record{Holders: reached}
+	if key.Rendition.Kind() == media.Video {
+		record.Size = uint32((1 - l.sparse) * bits(key.Rendition) / 8)
+	}
+	return record, l.Has(key), nil
 }
 
 // Title implements inbox.Ledger.
@@ -109,6 +117,13 @@ func (l *Library) TitlesByPopularity(after *media.Title, limit int) ([]*media.Ti
 	return rest[:min(limit, len(rest))], nil
 }
 
+// TitlesAmong implements sharing.Ledger.
+func (l *Library) TitlesAmong(wanted func(media.TitleID) bool, after *media.Title, limit int) ([]*media.Title, error) {
+	rest, err := l.TitlesByPopularity(after, len(l.rows))
+	rest = slices.DeleteFunc(slices.Clone(rest), func(t *media.Title) bool { return !wanted(t.ID) })
+	return rest[:min(limit, len(rest))], err
+}
+
 // TitleCount implements prewarm.Ledger.
 func (l *Library) TitleCount() int { return len(l.rows) }
 
@@ -117,6 +132,9 @@ func (l *Library) TotalPopularity() float64 { return l.total }
 
 // ChangedSince implements prewarm.Ledger.
 func (l *Library) ChangedSince(uint64) ([]media.TitleID, uint64, bool) { return nil, 1, true }
+
+// IsPruned says no, since an evening prunes nothing.
+func (l *Library) IsPruned(*media.Title) (bool, error) { return false, nil }
 
 // Saved implements prewarm.Ledger.
 func (l *Library) Saved(first media.Key, count uint32) ([]bool, error) {

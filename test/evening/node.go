@@ -16,18 +16,20 @@ import (
 	"github.com/wick-cluster/wick/test/sim/model"
 )
 
-// node is a worker and an origin. It implements model.WorkerHost.
+// node is a worker and an origin. It implements model.WorkerHost and model.SchedulerHost.
 type node struct {
 	*world
-	id      member.ID
-	worker  *model.Worker
-	origin  *model.Origin
-	tasks   map[gate.TaskID]*task
-	busy    time.Duration // slot time for viewers, when it was last counted
-	link    [2]time.Duration
-	waiting map[int]*viewer // by their numbers
-	remakes map[media.Key][]func()
-	dead    bool
+	id        member.ID
+	worker    *model.Worker
+	origin    *model.Origin
+	scheduler *model.Scheduler
+	tasks     map[gate.TaskID]*task
+	busy      time.Duration // slot time for viewers, when it was last counted
+	link      [2]time.Duration
+	waiting   map[int]*viewer // by their numbers
+	remakes   map[media.Key][]func()
+	ordered   map[media.Key]bool // lost segments, ahead of its viewers
+	dead      bool
 
 	decoders standin.Decoders
 }
@@ -44,9 +46,10 @@ type task struct {
 func (w *world) newNode(id member.ID, slots int) *node {
 	n := &node{
 		world: w, id: id, tasks: map[gate.TaskID]*task{}, waiting: map[int]*viewer{},
-		remakes: map[media.Key][]func(){},
+		remakes: map[media.Key][]func(){}, ordered: map[media.Key]bool{},
 	}
-	n.worker, n.origin = model.NewWorker(n, slots), model.NewOrigin(n, w.Library)
+	n.worker, n.origin = model.NewWorker(n, id, slots), model.NewOrigin(n, w.Library)
+	n.scheduler = model.NewScheduler(n, id, 1)
 	w.every(demand.TickEvery, func() bool {
 		if !n.dead {
 			n.origin.Tick()
@@ -85,18 +88,6 @@ func (n *node) send(hurry bool, deliver func()) {
 			deliver()
 		}
 	})
-}
-
-func (n *node) Uplink(m *wire.Uplink, hurry bool) bool {
-	to := n.leader
-	if to != nil && !n.dead {
-		n.cross(1, hurry, func() {
-			if to.Leads() && to.Receive(n.id, m, 0) {
-				to.Wake()
-			}
-		})
-	}
-	return to != nil
 }
 
 func (n *node) After(delay time.Duration, run func()) {

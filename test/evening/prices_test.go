@@ -52,3 +52,23 @@ func TestPlayersThatTakeTheSourceStayOnItWhileEncodesQueue(t *testing.T) {
 	window := atTheFloors(t, c)
 	assert.Greater(t, window.Source/window.Played, 0.25, "four in ten have the screen for it")
 }
+
+// These are three nodes of one slot, as "wick up" makes of four cores, and masters of 4K.
+func TestALoneViewerGetsTheLadderThatAnIdleClusterCanCarry(t *testing.T) {
+	for list, rungs := range map[string]int{
+		"360p=3.6,480p=3.9,720p=4.5,1080p=5.6,lead-in=2": 4,
+		"360p=4.6,480p=5,720p=6,1080p=8,lead-in=2":       3,
+		"360p=6,480p=8,720p=10,1080p=14,lead-in=2":       1,
+	} {
+		prices, err := media.ParsePriceList(list)
+		require.NoError(t, err)
+		top := ordinary
+		top.Wants = media.R1080
+		c := among(3, 3*time.Minute, evening.Group{Habit: top, Count: 1, From: 2 * time.Second, Titles: 1})
+		c.Prices = prices
+		_, got := outcomes(t, c)
+		assert.Equal(t, 1, got[0].Arrivals[rungs], list)
+		assert.Less(t, got[0].Stalls(), 0.01, list)
+		assert.Zero(t, got[0].Late, "%s: starts with neither a segment nor a refusal in time", list)
+	}
+}

@@ -22,7 +22,9 @@ type viewer struct {
 	number   int
 	ticket   wire.ViewerID
 	admitted time.Time
+	delayed  time.Duration // as its ticket says
 	cap      wire.Cap
+	advised  float64
 	deep     bool
 	title    *media.Title
 	node     *node
@@ -60,10 +62,10 @@ func (v *viewer) ask(retry func()) {
 
 func (v *viewer) hangUp() {
 	if v.waiter != nil {
-		v.node.origin.Table.Leave(v.waiter)
+		v.node.origin.Leave(v.waiter)
 	}
 	if v.receiving.Viewer != 0 {
-		v.node.origin.Table.HangUp(v.Time(), v.receiving)
+		v.node.origin.Of(v.title.ID).HangUp(v.Time(), v.receiving)
 		v.receiving = demand.Request{}
 	}
 	v.turn, v.waiter, v.retry = v.turn+1, nil, func() {}
@@ -83,17 +85,29 @@ func (v *viewer) after(d time.Duration, run func()) {
 func (v *viewer) arrive() {
 	v.ask(v.arrive)
 	arrival := demand.ArrivalAt(v.Library, v.title, audience.ReadHabits(v.Library))
+	prepared := v.preparedLadder(v.title)
+	if prepared != nil {
+		arrival = wire.Arrival{Title: v.title.ID}
+	}
 	arrival.Viewer = wire.ViewerID(v.number)
-	v.node.origin.Table.Admit(v.Time(), v.title, arrival, func(verdict wire.Verdict) {
+	v.rankArrival(&arrival)
+	v.node.origin.Of(v.title.ID).Admit(v.Time(), v.title, arrival, func(verdict wire.Verdict) {
 		v.hangUp()
 		m := v.minute()
 		m.Arrivals[verdict.Rungs]++
+		m.Ranks[v.rank()].Arrivals[verdict.Rungs]++
 		if verdict.Rungs > 0 {
 			v.ladder = v.title.Plan.Offered(verdict.Rungs)
 			if verdict.Lite {
 				v.ladder = v.title.Plan.Offered(media.LastResort)
 			}
+			if prepared != nil {
+				v.ladder = prepared
+			}
 			v.takeTicket()
+			if verdict.Delayed && v.ticket != 0 {
+				v.delayed = v.Now - v.began
+			}
 			v.In(approach, v.nextLeg)
 			return
 		}
@@ -122,7 +136,10 @@ func (v *viewer) takeTicket() {
 
 func (v *viewer) poll() {
 	if v.Now < v.Legs[len(v.Legs)-1].To {
-		v.anyNode().origin.Table.Steer(v.Time(), v.cap, func(next wire.Cap) { v.cap = next })
+		v.anyNode().origin.Of(v.title.ID).Steer(v.Time(), v.rankedCap(), func(next wire.Cap) {
+			v.advised, next.Throughput = float64(next.Throughput), 0 // a poll says only its cap
+			v.cap = next
+		})
 		v.In(wire.PollEvery, v.poll)
 	}
 }
@@ -161,7 +178,7 @@ func variantOf(r media.Rendition) abr.Variant {
 }
 
 func (v *viewer) state() abr.State {
-	s := abr.State{Line: v.Line * variantOf(v.wants).Peak, Segment: media.SegmentLength, Buffer: max(0, v.dry-v.Now)}
+	s := abr.State{Line: v.Line * variantOf(v.wants).Peak, Segment: media.SegmentLength, Buffer: max(0, v.dry-v.Now), Advised: v.advised}
 	for i, rung := range v.ladder {
 		if i > 0 && rung.Rendition.Tier() > v.wants.Tier() {
 			break
@@ -177,7 +194,7 @@ func (v *viewer) state() abr.State {
 // capped is the rung whose segments the playlist of a chosen one lists.
 func (v *viewer) capped(chosen media.Track) media.Rendition {
 	if v.cap.Capped && !chosen.Copied && chosen.Rendition.Height() > v.cap.Top.Height() {
-		return v.cap.Top
+		return v.cap.Top.In(chosen.Rendition.Form())
 	}
 	return chosen.Rendition
 }
@@ -188,7 +205,7 @@ func (v *viewer) fetch() {
 	}
 	state := v.state()
 	r := demand.Request{Title: v.title, Key: media.Key{Title: v.title.ID, Rendition: v.capped(v.ladder[v.Player.Choose(state)]), Index: v.next}}
-	r.Viewer, r.Admitted = v.ticket, v.admitted
+	r.Viewer, r.Admitted, r.Delayed = v.ticket, v.admitted, v.delayed
 	if v.CMCD {
 		r.Hint = demand.Hint{Startup: v.starting, Buffer: state.Buffer}
 	}
@@ -212,11 +229,12 @@ func (v *viewer) request(r demand.Request, sent time.Duration) {
 	}
 	if v.CDN && r.Key.Index < v.Opened {
 		if v.starting && !v.seeks {
-			origin.Table.Opens(v.Time(), r, demand.Around(v.Library, r, false))
+			origin.Of(v.title.ID).Opens(v.Time(), r, demand.Around(v.Library, r, false))
 		}
 		v.answered(r, sent, true, nil)
 		return
 	}
+	v.orderLostAhead(r)
 	reply, _ := origin.Request(r, wake) // a Library never fails
 	if !reply.Saved {
 		v.waiter = reply.Waiter
@@ -230,7 +248,7 @@ func (v *viewer) request(r demand.Request, sent time.Duration) {
 	if reply.Start {
 		priority = media.Start
 	}
-	if reply.Start && origin.Table.MayRebuildLocally() {
+	if reply.Start && origin.Of(v.title.ID).MayRebuildLocally() {
 		turn := v.turn
 		v.node.remake(r, func() {
 			if turn == v.turn {
@@ -292,9 +310,13 @@ func (v *viewer) play(got media.Rendition) {
 			continue
 		}
 		m, seconds := &v.minutes[begins/time.Minute], (ends - begins).Seconds()
+		v.playByRank(begins, seconds, got, l.Rendition)
 		m.Played += seconds
-		m.Got += seconds * float64(min(got.Bitrate(), l.Rendition.Bitrate()))
+		m.Got += seconds * float64(min(got.Quick().Bitrate(), l.Rendition.Bitrate()))
 		m.Wanted += seconds * float64(l.Rendition.Bitrate())
+		if got.IsPrepared() {
+			m.Prepared += seconds
+		}
 		if got == media.RLite {
 			m.Lite += seconds
 		}

@@ -16,9 +16,7 @@ import (
 )
 
 const (
-	// withdrawalLimit is the time that docs/catalog.md gives a withdrawal to reach every node.
-	withdrawalLimit = 2 * time.Second
-	askEvery        = 250 * time.Millisecond
+	askEvery = 250 * time.Millisecond
 )
 
 // fiveNodes have small segments, since a core can filter only so many packets.
@@ -76,9 +74,13 @@ func othersAreUnharmed(t *testing.T, c *rig.Cluster, victim *rig.Node, strike fu
 	asking.Go(func() {
 		time.Sleep(askEvery)
 		assert.NoError(t, healthy[0].API.Withdraw(t.Context(), []string{string(withdrawn.Title)}))
-		time.Sleep(withdrawalLimit)
+		audience.TakenDown(string(withdrawn.Title))
+		master := "/titles/" + string(withdrawn.Title) + "/master.m3u8"
+		asking.Go(func() { // it may give no answer at all
+			assert.NotContains(t, []int{http.StatusOK, http.StatusFound}, victim.Get(master).Status, "missed: the withdrawal on %s", victim)
+		})
 		for _, n := range healthy {
-			assert.Equal(t, http.StatusNotFound, n.Get("/titles/"+string(withdrawn.Title)+"/master.m3u8").Status, "missed: the withdrawal on %s", n)
+			asking.Go(func() { assert.Equal(t, http.StatusNotFound, n.Get(master).Status, "missed: the withdrawal on %s", n) })
 		}
 	})
 	asking.Go(func() {

@@ -13,7 +13,7 @@ import (
 	"github.com/wick-cluster/wick/test/rig"
 )
 
-func TestMain(m *testing.M) { rig.Main(m) }
+func TestMain(m *testing.M) { rig.MainWithoutVideo(m) }
 
 // faultLength outlasts every promised time, and every timeout that stands behind one.
 const faultLength = 5 * time.Second

@@ -82,6 +82,13 @@ func (c *Cluster) Start(ctx context.Context) (err error) {
 	return nil
 }
 
+// Add lists a node that has joined. It is not running yet.
+func (c *Cluster) Add(joined local.Node) *Node {
+	n := &Node{Node: joined, cluster: c}
+	c.Nodes = append(c.Nodes, n)
+	return n
+}
+
 // found tries until it succeeds or ctx ends. It fails while machines are missing, and for good if the cluster exists.
 func (c *Cluster) found(ctx context.Context) {
 	for exec.CommandContext(ctx, c.Binary, "found", "--cluster", c.Found).Run() != nil {

@@ -4,7 +4,6 @@ package harness
 
 import (
 	"fmt"
-	"os"
 	"path/filepath"
 	"sync/atomic"
 	"syscall"
@@ -21,7 +20,7 @@ type Node struct {
 
 	cluster *Cluster
 	// process is nil once it is known to be dead. A bare id could by then be another program's, or one of its threads'.
-	process atomic.Pointer[os.Process]
+	process atomic.Pointer[Handle]
 	paused  atomic.Bool
 	apart   bool // "wick up" is not its parent
 }
@@ -50,8 +49,7 @@ func (n *Node) Start() error {
 }
 
 func (n *Node) began(pid int) {
-	process, _ := os.FindProcess(pid) // it never fails on Linux
-	n.process.Store(process)
+	n.process.Store(findProcess(pid))
 	n.cluster.Faults.Set(record.Down, n.ID, false)
 }
 
@@ -76,6 +74,9 @@ func (n *Node) Pause() { n.signal(syscall.SIGSTOP) }
 
 // Resume undoes Pause.
 func (n *Node) Resume() { n.signal(syscall.SIGCONT) }
+
+// Terminate asks the node to stop in good order. It does not wait.
+func (n *Node) Terminate() { n.signal(syscall.SIGTERM) }
 
 // Paused reports whether the node is paused.
 func (n *Node) Paused() bool { return n.paused.Load() }

@@ -2,35 +2,17 @@
 
 package harness
 
-import (
-	"os"
-	"os/exec"
-	"strings"
-	"syscall"
-)
-
-// Command is a process that ends with this one, even if this one is killed.
-func Command(program string, args ...string) *exec.Cmd {
-	cmd := exec.Command(program, args...)
-	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
-	cmd.Env = []string{"GORACE=atexit_sleep_ms=0"} // or else a race build lingers for a second
-	for _, variable := range os.Environ() {
-		if !strings.HasPrefix(variable, "WICK_") {
-			cmd.Env = append(cmd.Env, variable)
-		}
-	}
-	return cmd
-}
+import "os"
 
 // Process is a child that has been started.
 type Process struct {
-	*os.Process
+	*Handle
 	done chan struct{}
 	err  error
 }
 
 // Start starts a command, and appends all its output to a file.
-func Start(cmd *exec.Cmd, logPath string) (*Process, error) {
+func Start(cmd *Cmd, logPath string) (*Process, error) {
 	log, err := os.OpenFile(logPath, os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o600)
 	if err != nil {
 		return nil, err
@@ -40,7 +22,7 @@ func Start(cmd *exec.Cmd, logPath string) (*Process, error) {
 	if err := cmd.Start(); err != nil {
 		return nil, err
 	}
-	p := &Process{Process: cmd.Process, done: make(chan struct{})}
+	p := &Process{Handle: cmd.Process, done: make(chan struct{})}
 	go func() {
 		p.err = cmd.Wait()
 		close(p.done)

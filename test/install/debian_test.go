@@ -41,7 +41,7 @@ func TestTheInstallPageLeadsToAPlayingTitleOnACleanDebian13(t *testing.T) {
 	inRoot := func(user, heading string) []string {
 		return []string{
 			"--mount-proc=" + root + "/proc", "chroot", "--userspec=" + user, root,
-			"bash", "-c", "cd /tmp\n" + commands(t, "install.md", heading),
+			"bash", "-c", "cd /tmp\n" + commands(t, "start/install.md", heading),
 		}
 	}
 	path := "PATH=/usr/local/bin:/usr/bin:/usr/sbin"
@@ -60,5 +60,5 @@ func TestTheInstallPageLeadsToAPlayingTitleOnACleanDebian13(t *testing.T) {
 		_, err := local.ReadManifest(filepath.Join(root, "tmp", "wick-data", local.ManifestName))
 		return err == nil
 	})
-	require.Empty(t, run(t, "", nil, "bash", "-c", commands(t, "install.md", "Play")))
+	require.Empty(t, run(t, "", nil, "bash", "-c", commands(t, "start/install.md", "Play")))
 }

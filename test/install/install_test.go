@@ -5,7 +5,7 @@
 //
 //	go test -tags install,manual -timeout 1h ./test/install
 //
-// docs/releases.md lists what they need.
+// docs/design/releases.md lists what they need.
 package install
 
 import (

@@ -9,7 +9,6 @@ import (
 	"fmt"
 	"net/http"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -21,6 +20,7 @@ import (
 	"github.com/stretchr/testify/assert"
 
 	"github.com/wick-cluster/wick/internal/sleep"
+	"github.com/wick-cluster/wick/test/harness"
 	"github.com/wick-cluster/wick/test/rig"
 )
 
@@ -208,7 +208,7 @@ const enter = `address=$1 hosts=$2 user=$3
 	mount --bind "$hosts" /etc/hosts
 	exec setpriv --reuid "$user" --regid "$user" --clear-groups --no-new-privs --pdeathsig KILL "$@"`
 
-func (k *kubelet) command(p *pod) (*exec.Cmd, error) {
+func (k *kubelet) command(p *pod) (*harness.Cmd, error) {
 	variables, err := p.variables()
 	if err != nil {
 		return nil, err
@@ -253,6 +253,8 @@ func (p *pod) variables() (map[string]string, error) {
 		switch from := v.ValueFrom; {
 		case from.FieldRef.FieldPath == "metadata.name":
 			variables[v.Name] = p.Metadata.Name
+		case from.FieldRef.FieldPath == "spec.nodeName":
+			variables[v.Name] = "machine"
 		case from.SecretKeyRef.Name != "":
 			var s secret
 			if err := get(&s, "secret", from.SecretKeyRef.Name); err != nil {

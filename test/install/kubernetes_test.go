@@ -34,7 +34,7 @@ func (s *terminal) run(script string) string {
 
 func (s *terminal) follow(heading string) {
 	s.t.Helper()
-	s.run(commands(s.t, "kubernetes.md", heading))
+	s.run(commands(s.t, "start/kubernetes.md", heading))
 }
 
 // forward passes a port of one address on to the same port of another, until the test ends.

@@ -59,7 +59,7 @@ func TestTheReleasesEncoderMakesTheBytesOfEveryRecipe(t *testing.T) {
 			command := fmt.Sprintf(`exec %q %q "$@"`, need.Program(t, emulator), filepath.Join(unpack(t, processor), "wick-encoder"))
 			encoder := videotest.Script(t, filepath.Join(t.TempDir(), "wick-encoder"), command)
 			run(t, rig.Root(), []string{"TEST_ENCODER=" + encoder, "CI=true"},
-				"go", "test", "-count=1", "-timeout=30m", "-tags=libav", "-run=TestReleasedTitlesKeepTheirBytes", "./internal/encode/pool")
+				"go", "test", "-count=1", "-timeout=30m", "-tags=libav", "-run=TestReleasedTitlesKeepTheirBytes|TestTitlesOfEarlierRecipesKeepTheirPreparedBytes", "./internal/encode/pool")
 		})
 	}
 }

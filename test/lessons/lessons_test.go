@@ -23,7 +23,7 @@ import (
 	"github.com/wick-cluster/wick/test/rig"
 )
 
-func TestMain(m *testing.M) { rig.Main(m) }
+func TestMain(m *testing.M) { rig.MainWithoutVideo(m) }
 
 // etcd 20418: a node confirmed that it was current, paused, and then answered from old state.
 func TestPausedNodeGivesNoStale404(t *testing.T) {
@@ -163,6 +163,7 @@ func cutPower(t *testing.T, options rig.Options) {
 }
 
 // Nomad 6977: a server that lost and regained leadership while taking over never dispatched again.
+// It needs real processes, since the work of taking over would take no simulated time.
 func TestWinLoseAndWinAgain(t *testing.T) {
 	rig.Parallel(t)
 	c := rig.Up(t, rig.Options{})

@@ -27,7 +27,7 @@ func TestFolder(t *testing.T) {
 		require.NoError(t, os.WriteFile(filepath.Join(folder, name), content, 0o600))
 	}
 	put("The Long Harbour.mp4", film)
-	put("second.mp4", film)
+	put("second.mp4", videotest.Tagged(film, 2))
 	put("notes.txt", []byte("not a video"))
 	c := rig.Up(t, rig.Options{Slots: 2, Flags: []string{"--catalog", folder}})
 	node := c.Nodes[1]

@@ -17,6 +17,9 @@ import (
 )
 
 func TestANodeIsNotClearOfATitleWhileItsCopiesAreAway(t *testing.T) {
+	if rig.Simulates(t, TestANodeIsNotClearOfATitleWhileItsCopiesAreAway) {
+		return
+	}
 	rig.Parallel(t)
 	c := rig.Up(t, rig.Options{})
 	key, n := c.NewTitle(), c.Nodes[0]
@@ -33,6 +36,9 @@ func TestANodeIsNotClearOfATitleWhileItsCopiesAreAway(t *testing.T) {
 }
 
 func TestANodeThatStartsWhileItsCopiesAreAwayIsNotClearOfATitle(t *testing.T) {
+	if rig.Simulates(t, TestANodeThatStartsWhileItsCopiesAreAwayIsNotClearOfATitle) {
+		return
+	}
 	rig.Parallel(t)
 	c := rig.Up(t, rig.Options{})
 	key := c.NewTitle()
@@ -57,7 +63,10 @@ func TestANodeThatStartsWhileItsCopiesAreAwayIsNotClearOfATitle(t *testing.T) {
 	require.False(t, n.Holds(key, digest))
 }
 
-func TestADeletionKnowsOfACopyOfAFolder(t *testing.T) {
+func TestADeletionErasesASnapshotOfAFolder(t *testing.T) {
+	if rig.Simulates(t, TestADeletionErasesASnapshotOfAFolder) {
+		return
+	}
 	rig.Parallel(t)
 	c := rig.Up(t, rig.Options{})
 	key := c.NewTitle()
@@ -66,11 +75,12 @@ func TestADeletionKnowsOfACopyOfAFolder(t *testing.T) {
 	segments, snapshot := filepath.Join(n.Data, "segments"), filepath.Join(n.Data, "snapshot")
 	c.Restart(func() { rig.Run(t, "cp", "-a", segments, snapshot) })
 	said := c.Wick("catalog", "delete", string(key.Title), "--yes", "--wait")
-	known.Bug(t, "should not contain", func(t require.TestingT) { require.NotContains(t, said, "The last copy is gone") })
+	require.Contains(t, said, "The last copy is gone from the cluster. wick can't erase snapshots")
 
 	c.Restart(func() {
 		require.NoError(t, errors.Join(os.RemoveAll(segments), os.Rename(snapshot, segments)))
-		require.True(t, n.Holds(key, digest))
+		kept := n.Holds(key, digest)
+		known.Limit(t, "Should be false", func(t require.TestingT) { require.False(t, kept) })
 	})
 	rig.Await(t, "the copy is erased once it is put back", func() bool { return !n.Holds(key, digest) })
 }

@@ -28,6 +28,9 @@ func wipe(t *testing.T, nodes []*rig.Node, parts ...string) {
 }
 
 func TestRecoverFromAWipedMajority(t *testing.T) {
+	if rig.Simulates(t, TestRecoverFromAWipedMajority) {
+		return
+	}
 	rig.Parallel(t)
 	c := rig.Up(t, rig.Options{Nodes: 5})
 	saved := c.Save(10)
@@ -57,6 +60,9 @@ func TestRecoverFromAWipedMajority(t *testing.T) {
 }
 
 func TestRecoverKnowsTheMembersBetterThanTheClusterFile(t *testing.T) {
+	if rig.Simulates(t, TestRecoverKnowsTheMembersBetterThanTheClusterFile) {
+		return
+	}
 	rig.Parallel(t)
 	c := rig.Up(t, rig.Options{Nodes: 4})
 	c.ShortenLease()
@@ -76,6 +82,7 @@ func TestRecoverKnowsTheMembersBetterThanTheClusterFile(t *testing.T) {
 	saved.ServedBy(c.Nodes[:3]...)
 }
 
+// It needs real processes: on simulated time, a backup that holds up the ledger by computing would delay no viewer.
 func TestBackUpAndRestoreUnderLoad(t *testing.T) {
 	rig.Parallel(t)
 	c := rig.Up(t, rig.Options{})
@@ -103,7 +110,7 @@ func TestBackUpAndRestoreUnderLoad(t *testing.T) {
 
 func TestRestoreAfterEveryLedgerIsLost(t *testing.T) {
 	for name, parts := range map[string][]string{"with the segments": {""}, "but not the segments": {"raft", "ledger"}} {
-		t.Run(name, func(t *testing.T) {
+		t.Run(name, rig.Simulated(func(t *testing.T) {
 			rig.Parallel(t)
 			c := rig.Up(t, rig.Options{})
 			saved := c.Save(8)
@@ -111,6 +118,7 @@ func TestRestoreAfterEveryLedgerIsLost(t *testing.T) {
 			c.Wick("ledger", "backup", file)
 
 			wipe(t, c.Nodes, parts...)
+			require.Contains(t, refused(t, "ledger", "restore", file, "--cluster", clusterFile(c)), `run "wick recover --cluster FILE" first`)
 			wick(t, "recover", "--accept-loss", "--cluster", clusterFile(c))
 			require.Contains(t, c.Restore(file), "Restored 208 titles and ")
 			for key, digest := range saved {
@@ -119,6 +127,6 @@ func TestRestoreAfterEveryLedgerIsLost(t *testing.T) {
 			saved.AwaitRepair(c.Nodes[0]) // with no viewer to ask for them
 			saved.ServedBy(c.Nodes...)
 			require.Equal(t, parts[0] == "", c.Metric("wick_segments_rebuilt_total") > 0, "only lost segments are encoded again")
-		})
+		}))
 	}
 }

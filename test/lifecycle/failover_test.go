@@ -1,4 +1,4 @@
-//go:build linux && manual
+//go:build linux
 
 package lifecycle
 
@@ -10,8 +10,10 @@ import (
 	"github.com/wick-cluster/wick/test/rig"
 )
 
-// It takes 40 s, since the recovered cluster outwaits the read lease of the survivor.
 func TestRecoveryGoesOnWithoutASurvivorThatIsCutOff(t *testing.T) {
+	if rig.Simulates(t, TestRecoveryGoesOnWithoutASurvivorThatIsCutOff) {
+		return
+	}
 	rig.Parallel(t)
 	c := rig.Up(t, rig.Options{Nodes: 5})
 	c.Unbundle(func() {})

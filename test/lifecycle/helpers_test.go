@@ -22,7 +22,7 @@ import (
 	"github.com/wick-cluster/wick/test/rig"
 )
 
-func TestMain(m *testing.M) { rig.Main(m) }
+func TestMain(m *testing.M) { rig.MainWithoutVideo(m) }
 
 func wick(t *testing.T, args ...string) string {
 	t.Helper()
@@ -62,10 +62,12 @@ func (m *machine) start(args ...string) {
 	cmd := rig.Command(cmp.Or(m.program, rig.Binary(m.t)), append(args, "--data", m.data, "--slots", "16", "--prewarm", "off")...)
 	cmd.Stdout, cmd.Stderr = &out, &out
 	require.NoError(m.t, cmd.Start())
+	stopped := false
 	stop := func(signal syscall.Signal) error {
-		if cmd.ProcessState != nil {
+		if stopped {
 			return nil
 		}
+		stopped = true
 		_ = cmd.Process.Signal(signal) // it may have failed already, which Wait reports
 		return cmd.Wait()
 	}

@@ -47,6 +47,9 @@ func startNode(t *testing.T, path, id, data string) {
 }
 
 func TestNodesOnEmptyFoldersWaitUntilTheClusterIsFounded(t *testing.T) {
+	if rig.Simulates(t, TestNodesOnEmptyFoldersWaitUntilTheClusterIsFounded) {
+		return
+	}
 	rig.Parallel(t)
 	path, file := initCluster(t)
 	for _, m := range file.Members {
@@ -66,6 +69,9 @@ func TestNodesOnEmptyFoldersWaitUntilTheClusterIsFounded(t *testing.T) {
 }
 
 func TestAClusterThatLostItsLedgersIsNotFoundedAgain(t *testing.T) {
+	if rig.Simulates(t, TestAClusterThatLostItsLedgersIsNotFoundedAgain) {
+		return
+	}
 	rig.Parallel(t)
 	c := rig.Up(t, rig.Options{})
 	c.Save(2)
@@ -74,6 +80,9 @@ func TestAClusterThatLostItsLedgersIsNotFoundedAgain(t *testing.T) {
 }
 
 func TestAnOperatorFoundsAClusterThatLacksAMachine(t *testing.T) {
+	if rig.Simulates(t, TestAnOperatorFoundsAClusterThatLacksAMachine) {
+		return
+	}
 	rig.Parallel(t)
 	path, file := initCluster(t)
 	for _, m := range file.Members[1:] {
@@ -88,6 +97,9 @@ func TestAnOperatorFoundsAClusterThatLacksAMachine(t *testing.T) {
 
 // Wiping two machines and running "wick up" from the wrong directory on them look the same.
 func TestTwoEmptyMachinesFoundNoSecondHistory(t *testing.T) {
+	if rig.Simulates(t, TestTwoEmptyMachinesFoundNoSecondHistory) {
+		return
+	}
 	rig.Parallel(t)
 	path, file := initCluster(t)
 	up := func(m *machine, i int) *machine {
@@ -123,6 +135,9 @@ func TestTwoEmptyMachinesFoundNoSecondHistory(t *testing.T) {
 }
 
 func TestANodeThatWasLeftOutKeepsItsLedgerAndServesNothing(t *testing.T) {
+	if rig.Simulates(t, TestANodeThatWasLeftOutKeepsItsLedgerAndServesNothing) {
+		return
+	}
 	rig.Parallel(t)
 	c := rig.Up(t, rig.Options{})
 	saved, leftOut := c.Save(2), c.Nodes[2]
@@ -152,6 +167,9 @@ func TestANodeThatWasLeftOutKeepsItsLedgerAndServesNothing(t *testing.T) {
 }
 
 func TestTheDemoNeverJoinsARecoveredCatalogue(t *testing.T) {
+	if rig.Simulates(t, TestTheDemoNeverJoinsARecoveredCatalogue) {
+		return
+	}
 	rig.Parallel(t)
 	c := rig.Up(t, rig.Options{})
 	c.Save(2)
@@ -218,7 +236,29 @@ func TestANodeTakesItsIDBackFromATwinThatRanWhileItWasFrozen(t *testing.T) {
 	saved.ServedBy(frozen)
 }
 
+func TestAClusterFileFoundsUnaskedOnlyForADay(t *testing.T) {
+	if rig.Simulates(t, TestAClusterFileFoundsUnaskedOnlyForADay) {
+		return
+	}
+	rig.Parallel(t)
+	path, file := initCluster(t)
+	require.WithinDuration(t, time.Now(), file.Created, time.Minute)
+	file.Created = file.Created.Add(-25 * time.Hour)
+	require.NoError(t, file.Save(path))
+	for _, m := range file.Members {
+		startNode(t, path, m.ID.String(), t.TempDir())
+	}
+	require.Regexp(t, `"wick recover --cluster .*--old-file`, refused(t, "found", "--cluster", path))
+	require.Contains(t, readyz(t, file.Members[0].URL), "knows no cluster")
+	require.Contains(t, wick(t, "found", "--cluster", path, "--old-file"), "founded, with 3 nodes")
+	require.Contains(t, refused(t, "found", "--cluster", path, "--old-file"), "founded already")
+}
+
+// All of this happens within a day of the founding.
 func TestWipedFoundersOfAGrownClusterAreNotFoundedAgain(t *testing.T) {
+	if rig.Simulates(t, TestWipedFoundersOfAGrownClusterAreNotFoundedAgain) {
+		return
+	}
 	rig.Parallel(t)
 	c := rig.Up(t, rig.Options{})
 	old := filepath.Join(t.TempDir(), local.ClusterFileName)
@@ -227,5 +267,5 @@ func TestWipedFoundersOfAGrownClusterAreNotFoundedAgain(t *testing.T) {
 	rig.Run(t, "cp", old, clusterFile(c))
 	wipe(t, c.Nodes, "")
 	err := rig.Command(rig.Binary(t), "found", "--cluster", old).Run()
-	known.Bug(t, "An error is expected", func(t require.TestingT) { require.Error(t, err) })
+	known.Limit(t, "An error is expected", func(t require.TestingT) { require.Error(t, err) })
 }

@@ -14,6 +14,9 @@ import (
 )
 
 func TestADeletedTitleIsInNoRemovedNodesFolder(t *testing.T) {
+	if rig.Simulates(t, TestADeletedTitleIsInNoRemovedNodesFolder) {
+		return
+	}
 	rig.Parallel(t)
 	c := rig.Up(t, rig.Options{Nodes: 4})
 	live, dead := c.Nodes[3], c.Nodes[2]

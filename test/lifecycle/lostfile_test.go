@@ -16,6 +16,9 @@ import (
 )
 
 func TestALostClusterFileIsReplacedWhateverTheMembersIDs(t *testing.T) {
+	if rig.Simulates(t, TestALostClusterFileIsReplacedWhateverTheMembersIDs) {
+		return
+	}
 	rig.Parallel(t)
 	hosts, port := []string{"127.0.0.2", "127.0.0.3", "127.0.0.4"}, fmt.Sprint(rig.Ports(t))
 	writeFiles := func(flags ...string) string {

@@ -4,6 +4,7 @@ package lifecycle
 
 import (
 	"fmt"
+	"net/http"
 	"os"
 	"path/filepath"
 	"strings"
@@ -14,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wick-cluster/wick/internal/media"
+	"github.com/wick-cluster/wick/internal/need"
 	"github.com/wick-cluster/wick/internal/node/dirlock"
 	"github.com/wick-cluster/wick/internal/node/local"
 	"github.com/wick-cluster/wick/internal/operate/api"
@@ -35,6 +37,9 @@ func join(t *testing.T, c *rig.Cluster, nodes int, flags ...string) (*machine, [
 }
 
 func TestJoinMoreNodesThanThereWere(t *testing.T) {
+	if rig.Simulates(t, TestJoinMoreNodesThanThereWere) {
+		return
+	}
 	rig.Parallel(t)
 	c := rig.Up(t, rig.Options{})
 	saved := c.Save(4)
@@ -62,12 +67,15 @@ func TestJoinEndsOnceItsNodesAreRemoved(t *testing.T) {
 	rig.Parallel(t)
 	c := rig.Up(t, rig.Options{})
 	m, _ := join(t, c, 1)
-	require.NoError(t, c.Nodes[0].API.RemoveNode(t.Context(), m.await().Nodes[0].ID, true))
+	c.Wick("remove", m.await().Nodes[0].ID)
 	rig.Await(t, "the command has ended", func() bool { return dirlock.Holder(m.data) == 0 })
 	require.NoError(t, m.stop(0))
 }
 
 func TestJoinAddsNoMemberThatItsFileCanNotList(t *testing.T) {
+	if rig.Simulates(t, TestJoinAddsNoMemberThatItsFileCanNotList) {
+		return
+	}
 	rig.Parallel(t)
 	c := rig.Up(t, rig.Options{})
 	file, err := os.Open(clusterFile(c))
@@ -81,6 +89,10 @@ func TestJoinAddsNoMemberThatItsFileCanNotList(t *testing.T) {
 }
 
 func TestRemoveTheCoordinator(t *testing.T) {
+	need.FullRun(t, "it takes over five seconds of a core")
+	if rig.Simulates(t, TestRemoveTheCoordinator) {
+		return
+	}
 	rig.Parallel(t)
 	c := rig.Up(t, rig.Options{Nodes: 4})
 	saved := c.Save(16)
@@ -118,6 +130,9 @@ func TestRemoveTheCoordinator(t *testing.T) {
 }
 
 func TestRemoveADeadNodeMovesItsCopiesFirst(t *testing.T) {
+	if rig.Simulates(t, TestRemoveADeadNodeMovesItsCopiesFirst) {
+		return
+	}
 	rig.Parallel(t)
 	c := rig.Up(t, rig.Options{Flags: []string{"--repair-grace", "1h"}})
 	saved := c.Save(12)
@@ -132,6 +147,9 @@ func TestRemoveADeadNodeMovesItsCopiesFirst(t *testing.T) {
 }
 
 func TestReplaceADeadNode(t *testing.T) {
+	if rig.Simulates(t, TestReplaceADeadNode) {
+		return
+	}
 	rig.Parallel(t)
 	c := rig.Up(t, rig.Options{})
 	saved := c.Save(12)
@@ -192,7 +210,31 @@ func TestFormAcrossMachinesAndReplaceOne(t *testing.T) {
 	}
 }
 
+func TestANodeThatSawItsRemovalMakesNoMajorityWithAnOldFolder(t *testing.T) {
+	if rig.Simulates(t, TestANodeThatSawItsRemovalMakesNoMajorityWithAnOldFolder) {
+		return
+	}
+	rig.Parallel(t)
+	c := rig.Up(t, rig.Options{})
+	c.Unbundle(nil)
+	old, removed := c.Nodes[0], c.Nodes[2]
+	rollBack := old.Backup()
+	c.Wick("remove", removed.ID)
+	rig.Await(t, "it has stopped", func() bool { return !removed.Running() })
+	c.Wick("catalog", "withdraw", "t00001")
+	rig.Kill(c.Except(removed)...)
+	rollBack()
+	old.Start()
+	removed.Start()
+	time.Sleep(longEnough)
+	require.False(t, removed.Running())
+	require.Equal(t, http.StatusServiceUnavailable, old.Get("/titles/t00001/master.m3u8").Status)
+}
+
 func TestANodeThatWasRemovedBehindACutStopsAtOnce(t *testing.T) {
+	if rig.Simulates(t, TestANodeThatWasRemovedBehindACutStopsAtOnce) {
+		return
+	}
 	rig.Parallel(t)
 	c := rig.Up(t, rig.Options{Nodes: 4})
 	c.Unbundle(nil)

@@ -13,11 +13,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wick-cluster/wick/internal/measure/record"
-	"github.com/wick-cluster/wick/internal/operate/clusterfile"
 	"github.com/wick-cluster/wick/test/rig"
 )
 
 func TestRecoverFindsTheSuccessorThatItsFileLacks(t *testing.T) {
+	if rig.Simulates(t, TestRecoverFindsTheSuccessorThatItsFileLacks) {
+		return
+	}
 	rig.Parallel(t)
 	c := rig.Up(t, rig.Options{})
 	saved := c.Save(2)
@@ -37,6 +39,9 @@ func TestRecoverFindsTheSuccessorThatItsFileLacks(t *testing.T) {
 }
 
 func TestNodesThatWereRemovedHoldUpNoRecoveryFromTheLossOfEveryLedger(t *testing.T) {
+	if rig.Simulates(t, TestNodesThatWereRemovedHoldUpNoRecoveryFromTheLossOfEveryLedger) {
+		return
+	}
 	rig.Parallel(t)
 	c := rig.Up(t, rig.Options{Nodes: 4})
 	left := c.Nodes[:2]
@@ -52,6 +57,9 @@ func TestNodesThatWereRemovedHoldUpNoRecoveryFromTheLossOfEveryLedger(t *testing
 }
 
 func TestARemovedMachineJoinsAgainAndOlderFilesReachIt(t *testing.T) {
+	if rig.Simulates(t, TestARemovedMachineJoinsAgainAndOlderFilesReachIt) {
+		return
+	}
 	rig.Parallel(t)
 	c := rig.Up(t, rig.Options{})
 	m, args := join(t, c, 1)
@@ -67,27 +75,10 @@ func TestARemovedMachineJoinsAgainAndOlderFilesReachIt(t *testing.T) {
 	require.Contains(t, wick(t, "status", "--json", "--cluster", c.WriteFile("older.cluster", string(older)), "--server", first.URL), `"node": "n5"`)
 }
 
-func TestARotationTakesAlongANodeThatMissedAnEarlierOne(t *testing.T) {
-	rig.Parallel(t)
-	c := rig.Up(t, rig.Options{})
-	file, err := clusterfile.Load(clusterFile(c))
-	require.NoError(t, err)
-	// An interrupted rotation has restarted n1 and n2, but not n3.
-	next := *file
-	next.Secrets = file.Rotated()
-	require.NoError(t, file.Client(c.Nodes[0].URL, "").TrustAuthority(t.Context(), next.Secret.Authority(), nil))
-	require.NoError(t, next.Save(clusterFile(c)))
-	for _, n := range c.Nodes[:2] {
-		n.Kill()
-		n.Start()
-		c.Coordinator()
-	}
-
-	require.Contains(t, wick(t, "secret", "rotate", "--grace", "0", "--cluster", clusterFile(c)), "n3 is back")
-	require.Contains(t, refused(t, "status", "--server", c.Nodes[2].URL, "--token", c.Token), "token is missing or wrong")
-}
-
 func TestBenchAndCheckSignTheirURLs(t *testing.T) {
+	if rig.Simulates(t, TestBenchAndCheckSignTheirURLs) {
+		return
+	}
 	rig.Parallel(t)
 	c := rig.Up(t, rig.Options{Flags: []string{"--signed"}, BytesScale: 0.005})
 	path := filepath.Join(t.TempDir(), "run.rec")

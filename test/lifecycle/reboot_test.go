@@ -13,6 +13,9 @@ import (
 )
 
 func TestARestartWithTheCatalogueUndoesNoDecision(t *testing.T) {
+	if rig.Simulates(t, TestARestartWithTheCatalogueUndoesNoDecision) {
+		return
+	}
 	rig.Parallel(t)
 	const (
 		header    = "id,duration,name,available_until\n"

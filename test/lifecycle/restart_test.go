@@ -18,6 +18,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wick-cluster/wick/internal/media"
+	"github.com/wick-cluster/wick/internal/need"
 	"github.com/wick-cluster/wick/internal/node/local"
 	"github.com/wick-cluster/wick/internal/operate/api"
 	"github.com/wick-cluster/wick/test/rig"
@@ -94,6 +95,10 @@ func watchOneNode(ctx context.Context, t *testing.T, n *rig.Node, key media.Key)
 }
 
 func TestPauseAndResumePrewarm(t *testing.T) {
+	need.FullRun(t, "it takes over five seconds of a core")
+	if rig.Simulates(t, TestPauseAndResumePrewarm) {
+		return
+	}
 	rig.Parallel(t)
 	c := rig.Up(t, rig.Options{Prewarm: true})
 	viewers := c.Watch()
@@ -123,6 +128,9 @@ func TestPauseAndResumePrewarm(t *testing.T) {
 }
 
 func TestRotateTheAdminToken(t *testing.T) {
+	if rig.Simulates(t, TestRotateTheAdminToken) {
+		return
+	}
 	rig.Parallel(t)
 	c := rig.Up(t, rig.Options{})
 	viewers := c.Watch()

@@ -17,6 +17,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/wick-cluster/wick/internal/need"
 	"github.com/wick-cluster/wick/internal/operate/api"
 	"github.com/wick-cluster/wick/test/rig"
 )
@@ -36,6 +37,9 @@ func recoverAll(t *testing.T, c *rig.Cluster, flags ...string) string {
 // restore has the test go on with whichever token is then the cluster's.
 func restore(t *testing.T, c *rig.Cluster, file string) string {
 	said := wick(t, "ledger", "restore", file, "--cluster", clusterFile(c))
+	if strings.Contains(said, "--serve") {
+		said += wick(t, "recover", "--serve", "--cluster", clusterFile(c))
+	}
 	useToken(c, wick(t, "token", "show", "--cluster", clusterFile(c)))
 	return said
 }
@@ -137,6 +141,10 @@ func TestWhatOnlyTheBackupKnowsStaysDownAndRevoked(t *testing.T) {
 }
 
 func TestABackupRestrictsACatalogueThatWasImportedAgain(t *testing.T) {
+	need.FullRun(t, "it takes over five seconds of a core")
+	if rig.Simulates(t, TestABackupRestrictsACatalogueThatWasImportedAgain) {
+		return
+	}
 	s := newShelf(t)
 	old := s.issue("leaked")
 	s.takeDown()
@@ -202,6 +210,9 @@ func TestWhatOnlyTheDisksKnowOutlastsAReturnToSnapshots(t *testing.T) {
 }
 
 func TestADateThatWasExtendedAfterTheBackupOutlastsARecovery(t *testing.T) {
+	if rig.Simulates(t, TestADateThatWasExtendedAfterTheBackupOutlastsARecovery) {
+		return
+	}
 	s := newShelf(t)
 	until := func(date string) {
 		s.Wick("catalog", "import", s.WriteFile("dated.csv", "id,duration,available_until\nkept,8,"+date+"\n"))
@@ -242,6 +253,10 @@ func TestARestoreRevokesKeysBeforeItBringsTitlesBack(t *testing.T) {
 }
 
 func TestAnOldBackupUndoesNoLaterDecision(t *testing.T) {
+	need.FullRun(t, "it takes over five seconds of a core")
+	if rig.Simulates(t, TestAnOldBackupUndoesNoLaterDecision) {
+		return
+	}
 	s := newShelf(t)
 	s.Wick("catalog", "withdraw", "released")
 	old, backup := s.issue("leaked"), backUp(t, s.Cluster)
@@ -260,6 +275,10 @@ func TestAnOldBackupUndoesNoLaterDecision(t *testing.T) {
 }
 
 func TestTheOperatorSaysThatThereIsNoBackup(t *testing.T) {
+	need.FullRun(t, "it takes over five seconds of a core")
+	if rig.Simulates(t, TestTheOperatorSaysThatThereIsNoBackup) {
+		return
+	}
 	s := newShelf(t)
 	s.takeDown()
 	s.requireDecisionsHold(s.Nodes...)

@@ -46,7 +46,7 @@ func TestARemovedMachineStaysOutThroughAnyRecovery(t *testing.T) {
 			wick(t, "recover", "--accept-loss", "--members", "n1,n2,n3", "--cluster", clusterFile(c))
 		},
 	} {
-		t.Run(name, func(t *testing.T) {
+		t.Run(name, rig.Simulated(func(t *testing.T) {
 			rig.Parallel(t)
 			c := rig.Up(t, rig.Options{Nodes: 4})
 			file, err := clusterfile.Load(clusterFile(c))
@@ -57,7 +57,7 @@ func TestARemovedMachineStaysOutThroughAnyRecovery(t *testing.T) {
 
 			for _, m := range file.Members[:3] {
 				rig.Await(t, m.ID.String()+" refuses the removed node's key", func() bool {
-					refusal, answered := errors.AsType[*peer.RemoteError](callAs(t, kept, 4, m.ID))
+					refusal, answered := errors.AsType[*peer.RemoteError](callAsN4(t, kept, m.ID))
 					return answered && refusal.Status == http.StatusForbidden
 				})
 			}
@@ -66,7 +66,7 @@ func TestARemovedMachineStaysOutThroughAnyRecovery(t *testing.T) {
 			})
 			joined := wick(t, "join", "--remote", "--host", "127.0.0.9", "--port", fmt.Sprint(rig.Ports(t)), "--cluster", clusterFile(c))
 			require.Contains(t, joined, "n5 is a member", "the removed node's id is not given out again")
-		})
+		}))
 	}
 }
 

@@ -22,6 +22,9 @@ import (
 )
 
 func TestStatusAsksForARotationAfterTheRemovalOfANodeThatHadTheSecret(t *testing.T) {
+	if rig.Simulates(t, TestStatusAsksForARotationAfterTheRemovalOfANodeThatHadTheSecret) {
+		return
+	}
 	rig.Parallel(t)
 	c := rig.Up(t, rig.Options{Nodes: 4})
 	c.Wick("remove", "n4")
@@ -31,13 +34,13 @@ func TestStatusAsksForARotationAfterTheRemovalOfANodeThatHadTheSecret(t *testing
 		return strings.Contains(wick(t, "status", "--cluster", clusterFile(c)), "the removal of n4")
 	}
 	rig.Await(t, "status asks for a rotation", asks)
-	wick(t, "secret", "rotate", "--grace", "0", "--cluster", clusterFile(c))
+	c.RotateSecret("--grace", "0")
 	rig.Await(t, "status asks no more", func() bool { return !asks() })
 }
 
-// callAs makes a member's call to another node, with the key in a machine's file.
-func callAs(t *testing.T, file *clusterfile.File, self, to member.ID) error {
-	credential, err := file.Credential(self)
+// callAsN4 makes a member's call to another node, with the key in a machine's file.
+func callAsN4(t *testing.T, file *clusterfile.File, to member.ID) error {
+	credential, err := file.Credential(4)
 	require.NoError(t, err)
 	network, err := peer.Listen(peer.Config{Credential: credential, Listen: "127.0.0.1:0"})
 	require.NoError(t, err)
@@ -70,7 +73,7 @@ func TestARemovedMachinesFileHasNoRights(t *testing.T) {
 	kept := clusterfile.MachinePath(operators, hosts[3])
 	file, err := clusterfile.Load(kept)
 	require.NoError(t, err)
-	require.NoError(t, callAs(t, file, 4, 1))
+	require.NoError(t, callAsN4(t, file, 1))
 	signed := strings.TrimSpace(wick(t, "sign", "t00001", "--base", file.Members[0].URL, "--cluster", operators))
 	wick(t, "remove", "n4", "--cluster", operators)
 
@@ -80,7 +83,7 @@ func TestARemovedMachinesFileHasNoRights(t *testing.T) {
 	require.Contains(t, refused(t, "up", "--cluster", kept, "--host", hosts[3], "--data", t.TempDir()), "has been removed")
 	for _, m := range file.Members[:3] {
 		rig.Await(t, m.ID.String()+" refuses the removed node's key", func() bool {
-			refusal, answered := errors.AsType[*peer.RemoteError](callAs(t, file, 4, m.ID))
+			refusal, answered := errors.AsType[*peer.RemoteError](callAsN4(t, file, m.ID))
 			return answered && refusal.Status == http.StatusForbidden
 		})
 	}

@@ -3,11 +3,13 @@
 package lifecycle
 
 import (
-	"bufio"
 	"context"
+	"fmt"
+	"math/rand/v2"
+	"net"
 	"net/http"
 	"os"
-	"regexp"
+	"path/filepath"
 	"strings"
 	"sync"
 	"testing"
@@ -16,8 +18,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/cluster/peer"
-	"github.com/wick-cluster/wick/internal/known"
 	"github.com/wick-cluster/wick/internal/operate/api"
 	"github.com/wick-cluster/wick/internal/operate/clusterfile"
 	"github.com/wick-cluster/wick/internal/sleep"
@@ -65,27 +67,24 @@ func TestRotateTheSecretWhileViewersWatch(t *testing.T) {
 	var signer sync.WaitGroup
 	signer.Go(func() { signAndPlay(ctx, t, c) })
 
-	// The operator hands each machine its own file when asked.
 	own := clusterFile(c)
-	cmd := rig.Command(rig.Binary(t), "secret", "rotate", "--cluster", own)
-	out, err := cmd.StdoutPipe()
-	require.NoError(t, err)
-	cmd.Stderr = cmd.Stdout
-	require.NoError(t, cmd.Start())
-	copies := 0
-	for lines := bufio.NewScanner(out); lines.Scan(); {
-		t.Log(lines.Text())
+	handOut := func() {
 		for host, path := range installed {
-			if strings.Contains(lines.Text(), "over the cluster file on "+host) {
-				require.NoError(t, os.Rename(clusterfile.MachinePath(own, host), path))
-				copies++
-			}
+			require.NoError(t, os.Rename(clusterfile.MachinePath(own, host), path))
 		}
 	}
+	finish := []string{"secret", "rotate", "--finish", "--cluster", own}
+	c.Operate("secret", "rotate")
+	require.Contains(t, refused(t, finish...), "lack their new cluster files: h1, h2, h3")
+	handOut()
+	require.Contains(t, refused(t, finish...), "still run on their old cluster files: h1, h2, h3")
+	c.Operate("restart")
+	wick(t, finish...)
+	require.Contains(t, c.Operate("status"), "still trust a secret that has ended: h1, h2, h3")
+	handOut()
+	require.NotContains(t, c.Operate("status"), "secret")
 	stop()
 	signer.Wait()
-	require.NoError(t, cmd.Wait())
-	require.Equal(t, len(c.Nodes), copies)
 	requireNoFailedPlayback(t, viewers.Judge())
 
 	c.Token = strings.TrimSpace(wick(t, "token", "show", "--cluster", own))
@@ -102,7 +101,7 @@ func TestRotateTheSecretWhileViewersWatch(t *testing.T) {
 		require.NoError(t, os.Rename(path, clusterfile.MachinePath(own, host)))
 		require.NoError(t, os.Symlink(clusterfile.MachinePath(own, host), path))
 	}
-	wick(t, "secret", "rotate", "--cluster", own, "--grace", "0")
+	c.RotateSecret("--grace", "0")
 	for _, n := range c.Nodes {
 		require.Equal(t, http.StatusForbidden, n.Get(oldURL).Status)
 		for _, token := range []string{oldToken, c.Token} {
@@ -112,185 +111,248 @@ func TestRotateTheSecretWhileViewersWatch(t *testing.T) {
 }
 
 func TestAnInterruptedRotationGoesOnAndLosesNothing(t *testing.T) {
-	rig.Parallel(t)
-	c := rig.Up(t, rig.Options{Nodes: 5})
+	if rig.Simulates(t, TestAnInterruptedRotationGoesOnAndLosesNothing) {
+		return
+	}
+	c := rig.Up(t, rig.Options{Nodes: 5, BytesScale: rig.PackScale})
 	saved := c.Save(4)
-	backup := c.WriteFile("ledger.backup", "")
-	require.NoError(t, os.Remove(backup))
+	backup := filepath.Join(t.TempDir(), "ledger.backup")
 	c.Wick("ledger", "backup", backup)
-	down := c.Nodes[4]
+	leaked, down := copyOfClusterFile(t, c, "leaked.cluster"), c.Nodes[4]
 	down.Kill()
 	rig.Await(t, "the node is seen to be down", func() bool { return c.Nodes[0].Status().NodesUp == 4 })
+	require.Contains(t, refused(t, "secret", "rotate", "--cluster", clusterFile(c), "--grace", "0"), "--finish --grace 0s")
+	require.Contains(t, refused(t, "secret", "rotate", "--cluster", clusterFile(c), "--finish"), "no rotation is under way")
 
 	cold := c.NewTitles(2)
-	// The first kill may come just after a third node was asked to restart. That one can start on the second run's
-	// secret, which then has only three to restart.
-	for i, step := range []*regexp.Regexp{regexp.MustCompile(`^2/4`), regexp.MustCompile(`^1/[34]`)} {
-		cmd := rig.Command(rig.Binary(t), "secret", "rotate", "--cluster", clusterFile(c))
-		out, err := cmd.StdoutPipe()
-		require.NoError(t, err)
-		cmd.Stderr = cmd.Stdout
-		require.NoError(t, cmd.Start())
-		said := ""
-		for lines := bufio.NewScanner(out); lines.Scan(); {
-			said += lines.Text() + "\n"
-			if step.MatchString(lines.Text()) {
-				require.NoError(t, cmd.Process.Kill())
-			}
-		}
-		require.ErrorContains(t, cmd.Wait(), "killed", said)
-		for _, n := range c.Except(down) {
-			rig.Await(t, n.ID+" is ready", n.Ready)
-		}
+	for i, restarted := range []string{"n1", "n2"} {
+		c.Operate("secret", "rotate")
+		require.Contains(t, c.Operate("status"), "A rotation of the secret is unfinished")
+		require.Contains(t, refused(t, "secret", "rotate", "--cluster", leaked, "--finish"), "the secret that a rotation is to end")
+		c.Operate("restart", restarted)
 		c.Nodes[0].Segment(cold[i]).Whole(t)
-		require.Contains(t, wick(t, "status", "--cluster", clusterFile(c)), "A rotation of the secret is unfinished")
 	}
+	file, err := clusterfile.Load(clusterFile(c))
+	require.NoError(t, err)
+	require.Len(t, file.Old, 1, "the second run drew no secret")
 
-	// Some nodes are a step behind, and all that the file holds has leaked.
-	leaked, leakedToken := copyOfClusterFile(t, c, "leaked.cluster"), strings.TrimSpace(wick(t, "token", "show", "--cluster", clusterFile(c)))
-	said := wick(t, "secret", "rotate", "--cluster", clusterFile(c), "--grace", "0")
+	c.Operate("restart", "n3", "n4")
+	said := c.Operate("secret", "rotate", "--finish", "--grace", "0", "--server", c.Nodes[1].URL)
 	require.Contains(t, said, "no longer work")
 	require.Contains(t, said, "for being down: n5")
 	for _, n := range c.Except(down) {
 		require.Contains(t, refused(t, "status", "--cluster", leaked, "--server", n.URL), "peer port")
-		for _, token := range []string{c.Token, leakedToken} {
-			require.Contains(t, refused(t, "status", "--server", n.URL, "--token", token), "token is missing or wrong")
-		}
+		require.Contains(t, refused(t, "status", "--server", n.URL, "--token", c.Token), "token is missing or wrong")
 	}
 
 	c.Stop()
 	c.Start()
-	rig.Await(t, "status calls the rotation finished", func() bool { return !strings.Contains(c.Wick("status"), "rotation") })
+	require.NotContains(t, c.Wick("status"), "secret")
 	saved.ServedBy(c.Nodes...)
 	c.Wick("ledger", "restore", backup)
 }
 
-// interruptRotation stops a rotation before any restart. It gives the path of the old file.
-func interruptRotation(t *testing.T, c *rig.Cluster) (old string) {
-	old = copyOfClusterFile(t, c, "old.cluster")
-	file, err := clusterfile.Load(clusterFile(c))
-	require.NoError(t, err)
-	next := *file
-	next.Secrets = file.Rotated()
-	client := file.Client(c.Nodes[0].URL, "")
-	client.Patience = rig.Patience
-	require.NoError(t, client.TrustAuthority(t.Context(), next.Secret.Authority(), nil))
-	require.NoError(t, next.Save(clusterFile(c)))
-	return old
-}
-
-// startEmptyInMidRotation is interruptRotation, after which n3 starts on an empty folder and the new file.
-func startEmptyInMidRotation(t *testing.T, c *rig.Cluster) (old string) {
-	old = interruptRotation(t, c)
-	wipe(t, c.Nodes[2:], "")
-	rig.Await(t, "n3 is seen to be down", func() bool {
-		seen := c.Nodes[0].Sees(c.Nodes[2])
-		return seen.ID != "" && !seen.Up
-	})
-	return old
-}
-
-func TestARotationLetsInANodeThatStartsEmptyOnItsNewFile(t *testing.T) {
-	rig.Parallel(t)
-	c := rig.Up(t, rig.Options{})
-	leaked, empty := startEmptyInMidRotation(t, c), c.Nodes[2]
-	retired, err := clusterfile.Load(leaked)
-	require.NoError(t, err)
-	requireShutOut := func(nodes ...*rig.Node) *clusterfile.File {
-		current, err := clusterfile.Load(clusterFile(c))
-		require.NoError(t, err)
-		retired.Outgoing = []peer.Authority{current.Secret.Authority()} // so that only the nodes can refuse
-		for _, n := range nodes {
-			_, err := retired.Client(n.URL, "").Remains(t.Context())
-			require.Error(t, err, n.ID)
-			_, err = current.Client(n.URL, "").Remains(t.Context())
-			require.NoError(t, err, n.ID)
-		}
-		return current
+func TestASecondRotationEndsASecretThatLeakedDuringTheFirst(t *testing.T) {
+	if rig.Simulates(t, TestASecondRotationEndsASecretThatLeakedDuringTheFirst) {
+		return
 	}
-	requireShutOut(empty)
+	c := rig.Up(t, rig.Options{BytesScale: rig.PackScale})
+	saved := c.Save(2)
+	c.Operate("secret", "rotate")
+	c.Operate("restart", "n1")
+	leaked := copyOfClusterFile(t, c, "leaked.cluster")
+	c.Operate("restart", "n2", "n3")
+	c.Operate("secret", "rotate", "--finish")
 
-	require.Contains(t, wick(t, "secret", "rotate", "--grace", "0", "--cluster", clusterFile(c)), "n3 is back")
-	current := requireShutOut(c.Nodes...)
-
-	// Trust that was lent has ended when its request returns.
-	require.NoError(t, current.Client(empty.URL, "").LendTrust(t.Context(), []peer.Authority{retired.Secret.Authority()}))
-	requireShutOut(empty)
-}
-
-func TestANodeThatStartsEmptyInAnInterruptedRotationNeedsNoCommand(t *testing.T) {
-	rig.Parallel(t)
-	c := rig.Up(t, rig.Options{})
-	startEmptyInMidRotation(t, c)
-	known.Bug(t, "never satisfied", func(t require.TestingT) {
-		require.Eventually(t, c.Nodes[2].Ready, 5*time.Second, 100*time.Millisecond)
-	})
-}
-
-func TestARotationGoesOnWhenTheNodeThatItCallsStartsEmpty(t *testing.T) {
-	rig.Parallel(t)
-	c := rig.Up(t, rig.Options{})
-	own := copyOfClusterFile(t, c, "own.cluster")
-	cmd := rig.Command(rig.Binary(t), "secret", "rotate", "--cluster", own)
-	out, err := cmd.StdoutPipe()
+	// The first rotation shuts the leaked file out of nothing, and its grace is still running when the second ends.
+	tokens := []string{c.Token, strings.TrimSpace(wick(t, "token", "show", "--cluster", leaked))}
+	signed, err := api.New(c.Nodes[0].URL, tokens[1]).Sign(t.Context(), api.SignRequest{ID: "t00001"})
 	require.NoError(t, err)
-	cmd.Stderr = cmd.Stdout
-	require.NoError(t, cmd.Start())
-	defer func() { _ = cmd.Process.Kill() }() // it has ended, unless the test fails
-	handOut := sync.OnceFunc(func() {
-		var called *rig.Node
-		rig.Await(t, "a node logs the command's call", func() bool {
-			for _, n := range c.Nodes {
-				if strings.Contains(n.Log(), "POST /api/v1/authorities") {
-					called = n
+	require.Equal(t, http.StatusOK, c.Nodes[0].Get(signed.Path).Status)
+
+	require.Contains(t, c.RotateSecret("--grace", "0"), "no longer work")
+	requireShutOut := func() {
+		for _, n := range c.Nodes {
+			require.Contains(t, refused(t, "status", "--cluster", leaked, "--server", n.URL), "peer port")
+			require.Equal(t, http.StatusForbidden, n.Get(signed.Path).Status, n.ID)
+			for _, token := range tokens {
+				require.Contains(t, refused(t, "status", "--server", n.URL, "--token", token), "token is missing or wrong")
+			}
+		}
+		ownFiles{Cluster: c, t: t}.requireShutOut()
+	}
+	requireShutOut()
+	c.Stop()
+	c.Start()
+	requireShutOut()
+	saved.ServedBy(c.Nodes...)
+}
+
+// ownFiles is a cluster whose nodes run on copies of their machines' files.
+type ownFiles struct {
+	*rig.Cluster
+	t    *testing.T
+	path map[*rig.Node]string
+}
+
+func upOnOwnFiles(t *testing.T) ownFiles {
+	c := ownFiles{rig.Up(t, rig.Options{BytesScale: rig.PackScale}), t, map[*rig.Node]string{}}
+	file, err := clusterfile.Load(clusterFile(c.Cluster))
+	require.NoError(t, err)
+	rig.Kill(c.Nodes...)
+	for _, n := range c.Nodes {
+		c.path[n] = filepath.Join(t.TempDir(), "machine.cluster")
+		require.NoError(t, file.ForMachine(n.Host).Save(c.path[n]))
+		n.Argv = append(n.Argv, "--cluster", c.path[n])
+		n.Start()
+	}
+	c.Coordinator()
+	return c
+}
+
+// handOut copies the newest files to their machines.
+func (c ownFiles) handOut(nodes ...*rig.Node) {
+	for _, n := range nodes {
+		text, err := os.ReadFile(clusterfile.MachinePath(clusterFile(c.Cluster), n.Host))
+		require.NoError(c.t, err)
+		require.NoError(c.t, os.WriteFile(c.path[n], text, 0o600))
+	}
+}
+
+// suffers has a fault strike, and waits until the cluster is whole again.
+func (c ownFiles) suffers(random *rand.Rand) {
+	n := c.Nodes[random.IntN(len(c.Nodes))]
+	switch random.IntN(4) {
+	case 0:
+		c.Note("%s restarts", n.ID)
+		wipe(c.t, []*rig.Node{n})
+	case 1:
+		c.Note("%s loses its folder", n.ID)
+		wipe(c.t, []*rig.Node{n}, "")
+	case 2:
+		c.Note("all but %s lose their folders", n.ID)
+		wipe(c.t, c.Except(n), "")
+		rig.Await(c.t, "the survivor notices", func() bool { return !n.Ready() })
+		c.Operate("recover", "--accept-loss", "--no-backup")
+	case 3:
+		c.Note("every ledger is lost")
+		wipe(c.t, c.Nodes, "raft", "ledger")
+		c.Operate("recover", "--accept-loss", "--no-backup")
+	}
+	c.Coordinator()
+}
+
+// requireShutOut tries the secret that ended last. Its holder trusts the present one, so that only the nodes can refuse.
+func (c ownFiles) requireShutOut() {
+	file, err := clusterfile.Load(clusterFile(c.Cluster))
+	require.NoError(c.t, err)
+	ended := file.Old[len(file.Old)-1].Secret
+	leaked := ended.Issue(member.Operator)
+	leaked.Outgoing = []peer.CrossCertificate{{Authority: file.Secret.Authority(), Certificate: ended.CrossSign(file.Secret.Authority()).Certificate}}
+	for _, node := range file.Members {
+		ask := func(operator peer.Credential) error {
+			client := api.New(node.URL, "")
+			client.HTTP = &http.Client{Transport: &http.Transport{DisableKeepAlives: true, DialContext: func(ctx context.Context, _, _ string) (net.Conn, error) {
+				return peer.DialAsOperator(ctx, operator, node)
+			}}}
+			_, err := client.Remains(c.t.Context())
+			return err
+		}
+		require.NoError(c.t, ask(file.Secret.Issue(member.Operator)))
+		require.Error(c.t, ask(leaked), node.ID)
+	}
+}
+
+func TestARotationOutlastsWipesAndRecoveriesAtEveryStep(t *testing.T) {
+	for seed := range uint64(4) {
+		t.Run(fmt.Sprint(seed), rig.Simulated(func(t *testing.T) {
+			random, c := rand.New(rand.NewPCG(seed, 5)), upOnOwnFiles(t)
+			c.Operate("secret", "rotate")
+			for _, i := range random.Perm(len(c.Nodes)) {
+				c.suffers(random)
+				c.handOut(c.Nodes[i])
+				wipe(t, c.Nodes[i:i+1], []string{"", "none"}[random.IntN(2)])
+				c.Coordinator()
+				if random.IntN(3) == 0 {
+					c.Operate("secret", "rotate")
 				}
 			}
-			return called != nil
-		})
-		called.Argv = append(called.Argv, "--cluster", own)
-		wipe(t, []*rig.Node{called}, "")
-		rig.Await(t, "the empty node is let in", called.Ready)
-		rotated, err := clusterfile.Load(own)
-		require.NoError(t, err)
-		require.NoError(t, rotated.Save(clusterFile(c)))
-	})
-	for lines := bufio.NewScanner(out); lines.Scan(); {
-		t.Log(lines.Text())
-		if strings.Contains(lines.Text(), "Waiting for that") {
-			handOut()
-		}
+			c.Operate("secret", "rotate", "--finish")
+			c.suffers(random)
+			c.requireShutOut()
+			c.handOut(c.Nodes...)
+			c.suffers(random)
+			c.requireShutOut()
+			require.NotContains(t, c.Operate("status"), "secret")
+		}))
 	}
-	require.NoError(t, cmd.Wait())
+}
+
+func TestANodeThatStartsEmptyInMidRotationNeedsNoCommandOnEitherFile(t *testing.T) {
+	if rig.Simulates(t, TestANodeThatStartsEmptyInMidRotationNeedsNoCommandOnEitherFile) {
+		return
+	}
+	c := upOnOwnFiles(t)
+	c.Operate("secret", "rotate")
+	c.handOut(c.Nodes[0])
+	for _, n := range c.Nodes[:2] { // on its new file among old ones, and then on its old one
+		wipe(t, []*rig.Node{n}, "")
+		c.Coordinator()
+	}
 }
 
 func TestARecoveryInMidRotationReachesNodesOnTheirOldFiles(t *testing.T) {
-	rig.Parallel(t)
-	c := rig.Up(t, rig.Options{})
-	old := interruptRotation(t, c)
-	lost := c.Nodes[1:]
-	for _, n := range lost {
-		n.Argv = append(n.Argv, "--cluster", old)
+	if rig.Simulates(t, TestARecoveryInMidRotationReachesNodesOnTheirOldFiles) {
+		return
 	}
-	wipe(t, lost, "")
+	c := upOnOwnFiles(t)
+	c.Operate("secret", "rotate")
+	wipe(t, c.Nodes[1:], "")
 	rig.Await(t, "the survivor notices", func() bool { return !c.Nodes[0].Ready() })
-	out, err := rig.Command(rig.Binary(t), "recover", "--accept-loss", "--no-backup", "--cluster", clusterFile(c)).CombinedOutput()
-	known.Bug(t, "may have the best ledger", func(t require.TestingT) { require.NoError(t, err, "%s", out) })
+	c.Operate("recover", "--accept-loss", "--no-backup")
+	c.Coordinator()
 }
 
-func TestARotationLetsInANodeThatStartsEmptyOnAnEarlierRunsFile(t *testing.T) {
-	rig.Parallel(t)
-	c := rig.Up(t, rig.Options{})
-	interruptRotation(t, c)
-	installed := copyOfClusterFile(t, c, "n3.cluster")
-	interruptRotation(t, c)
-	c.Nodes[2].Argv = append(c.Nodes[2].Argv, "--cluster", installed)
-	wipe(t, c.Nodes[2:], "")
-	for _, n := range c.Nodes[:2] {
-		rig.Await(t, "n3 is seen to be down", func() bool { return n.Status().NodesUp == 2 })
+func TestADiskEndsARotationThatARecoveryBroughtBack(t *testing.T) {
+	if rig.Simulates(t, TestADiskEndsARotationThatARecoveryBroughtBack) {
+		return
 	}
-	require.NoError(t, os.Remove(installed)) // from now on its machine has the newest file
-	require.NoError(t, os.Symlink(clusterFile(c), installed))
+	c := upOnOwnFiles(t)
+	old, err := os.ReadFile(c.path[c.Nodes[0]])
+	require.NoError(t, err)
+	c.Operate("secret", "rotate")
+	c.handOut(c.Nodes...)
+	c.Operate("restart")
+	c.Operate("secret", "rotate", "--finish")
+	wipe(t, c.Nodes, "raft", "ledger")
+	c.requireShutOut() // by the disks alone, since the files still trust both
 
-	out, err := rig.Command(rig.Binary(t), "secret", "rotate", "--cluster", clusterFile(c)).CombinedOutput()
-	known.Bug(t, "no majority", func(t require.TestingT) { require.NoError(t, err, "%s", out) })
+	c.Nodes[0].Kill()
+	require.NoError(t, os.WriteFile(c.path[c.Nodes[0]], old, 0o600))
+	require.Contains(t, refused(t, c.Nodes[0].Argv[1:]...), "copy the newest file over")
+}
+
+func TestANodeThatHasJoinedAndNeverStartedHoldsUpNoRotation(t *testing.T) {
+	if rig.Simulates(t, TestANodeThatHasJoinedAndNeverStartedHoldsUpNoRotation) {
+		return
+	}
+	c := rig.Up(t, rig.Options{BytesScale: rig.PackScale})
+	c.Operate("join", "--remote", "--host", "127.0.0.9", "--port", fmt.Sprint(rig.Ports(t)))
+	require.Contains(t, c.RotateSecret(), "for being down: n4")
+}
+
+func TestAFrozenNodeHoldsUpNoRotation(t *testing.T) {
+	if rig.Simulates(t, TestAFrozenNodeHoldsUpNoRotation) {
+		return
+	}
+	c := rig.Up(t, rig.Options{BytesScale: rig.PackScale})
+	c.Operate("secret", "rotate")
+	c.Operate("restart")
+	frozen := c.Nodes[2]
+	c.SetLinks([]*rig.Node{frozen}, c.Except(frozen), rig.Link{Dropped: true})
+	began := time.Now()
+	require.Contains(t, c.Operate("secret", "rotate", "--finish"), "for being down: n3")
+	require.Less(t, time.Since(began), time.Minute, "which outlasts its read lease")
+	c.Heal()
+	c.Coordinator()
 }

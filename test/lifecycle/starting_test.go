@@ -6,7 +6,6 @@ import (
 	"context"
 	"net/http"
 	"sync"
-	"syscall"
 	"testing"
 	"time"
 
@@ -50,6 +49,9 @@ func TestANodeThatStartsGivesACommandWithTheClusterFileNo404(t *testing.T) {
 }
 
 func TestATakedownThatWaitsForALeaseHoldsUpNoStop(t *testing.T) {
+	if rig.Simulates(t, TestATakedownThatWaitsForALeaseHoldsUpNoStop) {
+		return
+	}
 	rig.Parallel(t)
 	c := rig.Up(t, rig.Options{Catalog: "id,duration\nfilm,8\n"})
 	n, _ := c.Coordinator()
@@ -58,7 +60,7 @@ func TestATakedownThatWaitsForALeaseHoldsUpNoStop(t *testing.T) {
 	answered := make(chan error, 1)
 	go func() { answered <- api.New(n.URL, n.API.Token()).Withdraw(t.Context(), []string{"film"}) }()
 	rig.Await(t, "the withdrawal is committed", func() bool { return n.Get("/titles/film/360p/index.m3u8").Status == http.StatusNotFound })
-	require.NoError(t, syscall.Kill(n.ProcessID(), syscall.SIGTERM))
+	n.Terminate()
 
 	err := <-answered
 	require.True(t, api.HasStatus(err, http.StatusServiceUnavailable), err)

@@ -12,6 +12,9 @@ import (
 )
 
 func TestANodeThatAwaitsItsBackupAsksForNoViewers(t *testing.T) {
+	if rig.Simulates(t, TestANodeThatAwaitsItsBackupAsksForNoViewers) {
+		return
+	}
 	rig.Parallel(t)
 	c := rig.Up(t, rig.Options{})
 	wipe(t, c.Nodes[:2], "")

@@ -87,6 +87,9 @@ func TestUpStartsEmptyFromACatalogueWithOnlyAHeader(t *testing.T) {
 
 // Two young clusters have logs with the same indexes and terms, so Raft alone would mix them.
 func TestNodeRefusesAnotherClustersFolder(t *testing.T) {
+	if rig.Simulates(t, TestNodeRefusesAnotherClustersFolder) {
+		return
+	}
 	rig.Parallel(t)
 	var nodes []local.Node
 	for range 2 {

@@ -10,6 +10,9 @@ import (
 )
 
 func TestEveryNodeSaysWhyAMajorityWithAnEmptyFolderWaits(t *testing.T) {
+	if rig.Simulates(t, TestEveryNodeSaysWhyAMajorityWithAnEmptyFolderWaits) {
+		return
+	}
 	rig.Parallel(t)
 	c := rig.Up(t, rig.Options{})
 	kept, wiped := c.Nodes[0], c.Nodes[1]

@@ -28,8 +28,8 @@ func TestMain(m *testing.M) { rig.Main(m) }
 // makeVideo writes a 720p video of one colour, which is quick to encode, with a tone in English.
 func (s *shell) makeVideo(path, colour string, seconds int) {
 	s.run("mkdir -p " + filepath.Dir(path))
-	s.run(fmt.Sprintf(`ffmpeg -v error -f lavfi -i color=%s:s=1280x720:r=24 -f lavfi -i sine=440 -t %d \
-		-ac 2 -c:v libx264 -preset ultrafast -g 48 -metadata:s:a language=eng %s`, colour, seconds, path))
+	s.run(fmt.Sprintf(`ffmpeg -v error -f lavfi -i color=%s:s=1280x720:r=24 -f lavfi -i '%s' -t %d \
+		-ac 2 -c:v libx264 -preset ultrafast -g 48 -metadata:s:a language=eng %s`, colour, rig.Tone(440), seconds, path))
 }
 
 func (s *shell) makeSubtitles(path, text string) {
@@ -61,11 +61,11 @@ func TestFromABucketToAPlayer(t *testing.T) {
 	require.NoError(t, err)
 	bucket.Put("films/Harbour.mp4", video)
 
-	s.startCluster(script(t, "install.md", "Start a cluster"))
+	s.startCluster(script(t, "start/install.md", "Start a cluster"))
 	// ffplay needs a screen. This decodes the title instead, and counts its frames.
 	s.run(`ffplay() { ffmpeg -v fatal -xerror -i "$1" -an -f framecrc - | grep -c ^0,; }`)
-	require.Equal(t, fmt.Sprint(6*24), s.run(script(t, "install.md", "Play")))
-	s.follow("install.md")
+	require.Equal(t, fmt.Sprint(6*24), s.run(script(t, "start/install.md", "Play")))
+	s.follow("start/install.md")
 }
 
 func TestACMSWithCurl(t *testing.T) {
@@ -76,10 +76,10 @@ func TestACMSWithCurl(t *testing.T) {
 	s.makeVideo("incoming/orchard.mp4", "green", 12)
 	s.makeVideo("incoming/orchard-v2.mp4", "olive", 4)
 	s.makeVideo("incoming/meadow.mp4", "yellow", 4)
-	s.follow("api.md")
-	s.follow("changes.md")
-	s.follow("errors.md", "Errors that viewers get")
-	s.follow("webhooks.md")
+	s.follow("titles/api.md")
+	s.follow("titles/changes.md")
+	s.follow("reference/errors.md", "Errors that viewers get")
+	s.follow("titles/webhooks.md")
 	checkWebhookSignature(t, s)
 }
 
@@ -102,7 +102,7 @@ func checkWebhookSignature(t *testing.T, s *shell) {
 
 	got := latest.Load()
 	s.run(fmt.Sprintf("webhook_id=%s webhook_timestamp=%s body='%s'", got.header.Get("Webhook-Id"), got.header.Get("Webhook-Timestamp"), got.body))
-	require.Equal(t, got.header.Get("Webhook-Signature"), s.run(script(t, "webhooks.md", "Check the signature")))
+	require.Equal(t, got.header.Get("Webhook-Signature"), s.run(script(t, "titles/webhooks.md", "Check the signature")))
 }
 
 func TestImportingAndChangingTitles(t *testing.T) {
@@ -114,28 +114,31 @@ func TestImportingAndChangingTitles(t *testing.T) {
 	s.makeSubtitles("films/Harbour.en.srt", "Hello")
 	s.makeVideo("films/Lighthouse.mp4", "red", 4)
 	s.startCluster("wick up --slots 2 --prewarm off")
-	s.follow("tokens.md", "See who changed what")
-	s.follow("catalog.md")
+	s.follow("cluster/tokens.md", "See who changed what")
+	s.follow("cluster/settings.md")
+	s.follow("titles/catalog.md")
 
 	s.makeVideo("incoming/meadow.mp4", "yellow", 4)
 	s.run(`printf 'id,source\nmeadow,incoming/meadow.mp4\nvalley,incoming/valley.mp4\n' >more.csv`)
-	s.follow("imports.md", "Large imports", "Follow or cancel an import")
+	s.follow("titles/imports.md", "Large imports", "Follow or cancel an import")
 
 	s.makeVideo("new/Quarry.mp4", "white", 4)
 	s.makeSubtitles("new/Quarry.en.srt", "Hello")
 	s.makeSubtitles("new/Quarry.fr.forced.srt", "Salut")
 	s.makeSubtitles("new/Quarry.de.srt", "Gr\xfc\xdfe")
-	s.follow("subtitles.md")
+	s.follow("titles/subtitles.md")
 
 	s.makeSubtitles("subs/harbour.de.srt", "Hallo")
 	s.makeSubtitles("incoming/harbour.es.srt", "Hola")
 	s.run("mkdir dubs && ffmpeg -v error -f lavfi -i sine=700:d=4 -ac 2 dubs/harbour.fr.wav")
 	s.run(`API=http://127.0.0.1:8400/api/v1 AUTH="Authorization: Bearer $WICK_TOKEN"`)
-	s.follow("tracks.md")
+	s.follow("titles/tracks.md")
+	s.run("wick warm harbour --wait && wick warm harbour --cancel")
+	s.follow("cluster/prune.md")
 
 	s.makeVideo("incoming/lighthouse-v2.mp4", "maroon", 4)
-	s.follow("replace.md")
-	s.follow("takedown.md")
+	s.follow("titles/replace.md")
+	s.follow("titles/takedown.md")
 }
 
 func TestPreparingTitles(t *testing.T) {
@@ -143,15 +146,16 @@ func TestPreparingTitles(t *testing.T) {
 		return
 	}
 	s := withHarbour(t)
-	s.follow("thumbnails.md")
+	s.follow("titles/thumbnails.md")
 	s.makeVideo("studio/canal.mov", "aqua", 8)
-	s.follow("ladders.md")
+	s.follow("titles/ladders.md")
+	s.follow("titles/prepared.md")
 	s.makeVideo("studio/regatta.mov", "teal", 24)
-	s.follow("masters.md")
+	s.follow("titles/masters.md")
 	s.makeVideo("incoming/harbour-v2.mp4", "navy", 4)
-	s.follow("previews.md")
-	s.follow("concepts.md")
-	s.follow("drm.md")
+	s.follow("titles/previews.md")
+	s.follow("start/concepts.md")
+	s.follow("titles/drm.md")
 }
 
 func TestOperatingACluster(t *testing.T) {
@@ -159,11 +163,15 @@ func TestOperatingACluster(t *testing.T) {
 		return
 	}
 	s := withHarbour(t)
-	s.follow("http.md")
-	signed := s.run(script(t, "http.md", "Sign in your own service"))
+	s.follow("titles/titles.md")
+	s.follow("viewers/http.md")
+	signed := s.run(script(t, "viewers/http.md", "Sign in your own service"))
 	require.Contains(t, s.run("curl -fsSL http://127.0.0.1:8400"+signed), "#EXTM3U")
-	s.follow("workers.md")
-	s.follow("keys.md")
+	s.follow("viewers/subscribers.md")
+	signed = s.run(script(t, "viewers/subscribers.md", "Sign in your own service"))
+	require.Contains(t, s.run("curl -fsSL http://127.0.0.1:8400"+signed), "#EXTM3U")
+	s.follow("cluster/workers.md")
+	s.follow("cluster/keys.md")
 }
 
 // inOwnNetwork is rig.InOwnNetwork. It first looks for what the test needs, since a test can't be skipped in there.
@@ -173,4 +181,14 @@ func inOwnNetwork(t *testing.T, programs ...string) bool {
 		need.Program(t, program)
 	}
 	return rig.InOwnNetwork(t)
+}
+
+func TestSwitchingAZoneOff(t *testing.T) {
+	if !inOwnNetwork(t) {
+		return
+	}
+	s := openShell(t)
+	s.makeVideo("films/Harbour.mp4", "blue", 12)
+	s.startCluster(script(t, "cluster/zones.md", "Switch a zone off"))
+	s.follow("cluster/zones.md")
 }

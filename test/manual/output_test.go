@@ -14,6 +14,7 @@ import (
 // varying matches what differs from one run to the next.
 var varying = regexp.MustCompile(strings.Join([]string{
 	`whsec_\S+`,
+	`-by[0-9a-f]{16}`,            // the token that signed a URL
 	`\.[0-9a-f]{8}\.\d+\.[\w-]+`, // a URL's key, expiry and signature
 	`\.[A-Z2-7]{26}`,             // a token
 	`~[a-z2-7]{16}`,              // a track's hash

@@ -12,11 +12,14 @@ tests:
       - {series: 'wick_has_coordinator{job="w", instance="a"}', values: 1x130}
       - {series: 'wick_raft_term{job="w", instance="a"}', values: 3x110 4x20}
       - {series: 'wick_stale_epoch_rejections_total{job="w", instance="a"}', values: 0x112 2000x18}
+      - {series: 'wick_origin_unsaved_total{job="w", instance="a"}', values: 0x110 300x20}
       - {series: 'wick_cluster_nodes{job="w", instance="a"}', values: 200x130}
       - {series: 'wick_cluster_nodes_up{job="w", instance="a"}', values: 199x130}
       - {series: 'wick_cluster_under_replicated_segments{job="w", instance="a"}', values: 0x110 900x10 0x10}
       - {series: 'wick_disk_fault{job="w", instance="a"}', values: 0x130}
       - {series: 'wick_disk_free_bytes{job="w", instance="a"}', values: 1000000-10x130}
+      - {series: 'wick_backup_timestamp_seconds{job="w", instance="a"}', values: 0x130}
+      - {series: 'wick_backup_interval_seconds{job="w", instance="a"}', values: 0x130}
       - {series: 'wick_cluster_room_seconds{job="w", instance="a"}', values: 3000000-60x130}
       - {series: 'wick_origin_refusals_total{job="w", instance="a", reason="not_found"}', values: 0+5x130}
       - {series: 'wick_origin_start_seconds_bucket{job="w", instance="a", start="cold", le="3"}', values: 0+100x130}
@@ -31,6 +34,8 @@ tests:
       - {series: 'wick_hash_mismatches_total{job="w"}', values: 0x85 1x5}
       - {series: 'wick_disk_fault{job="w"}', values: 1x90}
       - {series: 'wick_archive_fault{job="w"}', values: 1x90}
+      - {series: 'wick_backup_timestamp_seconds{job="w"}', values: 0x90}
+      - {series: 'wick_backup_interval_seconds{job="w"}', values: 600x90}
       - {series: 'wick_disk_free_bytes{job="w"}', values: 1000-5x90}
       - {series: 'wick_cluster_room_seconds{job="w"}', values: 90000-60x90}
       - {series: 'wick_segments_failed_total{job="w"}', values: 0x85 1x5}
@@ -42,6 +47,7 @@ tests:
       - {series: 'wick_origin_start_seconds_count{job="w", start="warm"}', values: 0+100x90}
       - {series: 'wick_origin_refusals_total{job="w", reason="door"}', values: 0+1x90}
       - {series: 'wick_origin_refusals_total{job="w", reason="timeout"}', values: 0x88 1x2}
+      - {series: 'wick_origin_unsaved_total{job="w"}', values: 0+9x90}
       - {series: 'wick_cluster_nodes{job="w"}', values: 3x90}
       - {series: 'wick_cluster_nodes_up{job="w"}', values: 2x90}
       - {series: 'wick_build_info{job="w", instance="a"}', values: 1x90}
@@ -68,6 +74,7 @@ tests:
           - {labels: '{alertname="WickDiskFault"}', value: 1}
           - {labels: '{alertname="WickDiskFillsUp"}', value: 1}
           - {labels: '{alertname="WickArchiveFails"}', value: 1}
+          - {labels: '{alertname="WickBackupIsOverdue"}', value: 1}
           - {labels: '{alertname="WickRoomRunsOut"}', value: 1}
           - {labels: '{alertname="WickSegmentsCannotBeMade"}', value: 1}
           - {labels: '{alertname="WickTitlesLackAnEncoder"}', value: 1}
@@ -83,6 +90,7 @@ tests:
           - {labels: '{alertname="WickCoordinatorIsOverloaded"}', value: 2}
           - {labels: '{alertname="WickDeposedCoordinatorKeepsAssigning"}', value: 1}
           - {labels: '{alertname="WickPlaybackIsRefused"}', value: 1}
+          - {labels: '{alertname="WickSegmentsAreServedUnsaved"}', value: 1}
 
   - name: discovery lists no node any more
     interval: 1m

@@ -36,7 +36,7 @@ func TestMetrics(t *testing.T) {
 	promtool := need.Program(t, "promtool")
 	c := rig.Up(t, rig.Options{})
 	c.Save(6).ServedBy(c.Nodes...)
-	rules, page := read(t, "deploy/alerts.yml"), read(t, "docs/metrics.md")
+	rules, page := read(t, "deploy/alerts.yml"), read(t, "docs/reference/metrics.md")
 	for _, n := range c.Nodes {
 		metrics := string(n.Get("/metrics").Body)
 		lint := rig.Command(promtool, "check", "metrics")
@@ -55,17 +55,17 @@ func TestMetrics(t *testing.T) {
 		assert.Contains(t, metrics, `wick_origin_start_seconds_bucket{start="cold",le="3"}`)
 		assert.Contains(t, metrics, `wick_origin_start_seconds_bucket{start="warm",le="1"}`)
 		for _, name := range captures(`(?m)^# TYPE (wick_\w+)`, metrics) {
-			assert.True(t, strings.Contains(page, "`"+name), "docs/metrics.md lacks %s", name)
+			assert.True(t, strings.Contains(page, "`"+name), "docs/reference/metrics.md lacks %s", name)
 		}
 	}
 }
 
 func TestAlerts(t *testing.T) {
 	rig.Run(t, need.Program(t, "promtool"), "test", "rules", "alerts_test.yml")
-	rules, cases, page := read(t, "deploy/alerts.yml"), read(t, "test/monitoring/alerts_test.yml"), read(t, "docs/monitoring.md")
+	rules, cases, page := read(t, "deploy/alerts.yml"), read(t, "test/monitoring/alerts_test.yml"), read(t, "docs/cluster/monitoring.md")
 	assert.Subset(t, captures(`promise: (P\d)`, rules), []string{"P1", "P2", "P3", "P4", "P5"})
 	for _, alert := range captures(`alert: (\w+)`, rules) {
 		assert.True(t, strings.Contains(cases, alert), "alerts_test.yml lacks %s", alert)
-		assert.True(t, strings.Contains(page, alert), "docs/monitoring.md lacks %s", alert)
+		assert.True(t, strings.Contains(page, alert), "docs/cluster/monitoring.md lacks %s", alert)
 	}
 }

@@ -23,7 +23,7 @@ func TestTheManualListsEveryReason(t *testing.T) {
 	for _, r := range origin.Reasons {
 		fmt.Fprintf(&table, "| %d | `%s` | %s |\n", r.Status, r.Name, r.Cause)
 	}
-	generated.Check(t, "../../docs/errors.md", "./test/monitoring", table.String())
+	generated.Check(t, "../../docs/reference/errors.md", "./test/monitoring", table.String())
 }
 
 func TestEachReasonFiresItsAlertAndNoOther(t *testing.T) {

@@ -40,5 +40,5 @@ func TestTheReferenceOfMetricsIsCurrent(t *testing.T) {
 		}
 		fmt.Fprintf(&table, "| `%s` | %s | %s |\n", name, strings.ToLower(family.GetType().String()), family.GetHelp())
 	}
-	generated.Check(t, "../../docs/metrics.md", "./test/monitoring", table.String())
+	generated.Check(t, "../../docs/reference/metrics.md", "./test/monitoring", table.String())
 }

@@ -32,7 +32,7 @@ var (
 	keep    = flag.String("keep", "", "a folder in which to keep the ledgers between runs")
 )
 
-func TestMain(m *testing.M) { rig.Main(m) }
+func TestMain(m *testing.M) { rig.MainWithoutVideo(m) }
 
 // TestAClusterWithAPast runs each step of the benchmark once, small, for its checks and not its times.
 func TestAClusterWithAPast(t *testing.T) {

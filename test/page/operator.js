@@ -26,10 +26,11 @@ await withPage(async (page) => {
   await shows(page, "#saved-share", /· [1-9]\d* encoding/);
   await playsPast(page, 1);
   await shows(page, "#saved-share", /^[1-9]\d* of 600 saved/);
-  await shows(page, "#cold-starts", /cold p50 \d/);
+  await shows(page, "#start-count", /starts and seeks: [1-9]/); // warm, if the cluster's guess outran the browser
 
   await clickMap(page, 0.8);
   await playsPast(page, 450);
+  await shows(page, "#cold-starts", /cold p50 \d/);
   await page.getByLabel("Quality").selectOption("480p");
   await playsPast(page, 450, 480);
 

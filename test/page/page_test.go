@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -57,6 +58,7 @@ func TestLosingAndRegainingTheMajority(t *testing.T) {
 	others[1].Kill() // so that the page's node gets a copy of every segment
 	c.Coordinator(own, others[0])
 	c.Wick("warm", "saved", "--wait")
+	c.Wick("catalog", "import", "--stage", c.WriteFile("staged.csv", "id,duration\nsaved,20\n")) // viewers still get the saved revision
 	others[1].Start()
 	c.Coordinator()
 	direct(t, map[string]func(){
@@ -112,6 +114,18 @@ func TestThePageFollowsItsTitle(t *testing.T) {
 	}, "states.js", c.Nodes[0].URL, c.Token)
 }
 
+func TestThePageShowsTheServiceAndFollowsKeys(t *testing.T) {
+	rig.Parallel(t)
+	c := rig.Up(t, rig.Options{Catalog: "id,duration\nfilm,600\ngone,60\n", BytesScale: 0.05, Flags: []string{"--signed"}})
+	c.Wick("catalog", "withdraw", "gone")
+	key := strings.Repeat("a", 32) + ":" + strings.Repeat("b", 32)
+	direct(t, map[string]func(){
+		"protect":         func() { c.Wick("catalog", "protect", "film", "--key", key) },
+		"unprotect":       func() { c.Wick("catalog", "unprotect", "film") },
+		"rotate the keys": func() { c.Wick("keys", "rotate", "--grace", "0s") },
+	}, "service.js", c.Nodes[0].URL, c.Token, strings.TrimSpace(c.Wick("token", "create", "cms")))
+}
+
 func TestClicksAndFaultsWhileATitleLoads(t *testing.T) {
 	rig.Parallel(t)
 	c := rig.Up(t, rig.Options{Catalog: "id,duration\nfilm,1200\nother,1200\n", BytesScale: 0.05})
@@ -122,7 +136,7 @@ func TestMenusOfASmallFilmWithSurround(t *testing.T) {
 	rig.Parallel(t)
 	rig.Encoder(t)
 	source := videotest.Make(t, "film.mkv", "-map 0 -map 1 -map 1 -t 440 -c:v libx264 -preset ultrafast -g 20 -c:a ac3 -metadata:s:1 language=eng -metadata:s:2 language=deu",
-		"testsrc2=rate=10:size=426x240", "sine=400:r=48000,pan=5.1(side)|FC=c0")
+		"testsrc2=rate=10:size=426x240", rig.Tone(400)+",pan=5.1(side)|FC=c0")
 	c := rig.Up(t, rig.Options{Slots: 2, Catalog: "id,source\nfilm," + source + "\n"})
 	rig.Browser(t, "menus.js", c.Nodes[0].URL, c.Token)
 }

@@ -9,7 +9,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 
-	"github.com/wick-cluster/wick/internal/operate/cpix/cpixtest"
+	"github.com/wick-cluster/wick/internal/catalog/cpix/cpixtest"
 	"github.com/wick-cluster/wick/test/rig"
 )
 

@@ -26,7 +26,7 @@ type climb struct {
 func TestASixMegabitLineGets1080pOfATitleThatPeaksAtThree(t *testing.T) {
 	const segments = 12
 	clip := filepath.Join(t.TempDir(), "clip.mp4")
-	rig.Run(t, need.Program(t, "ffmpeg"), "-v", "error", "-f", "lavfi", "-i", "testsrc2=rate=24:size=1060x596,pad=1920:1080", "-f", "lavfi", "-i", "sine=r=48000",
+	rig.Run(t, need.Program(t, "ffmpeg"), "-v", "error", "-f", "lavfi", "-i", "testsrc2=rate=24:size=1060x596,pad=1920:1080", "-f", "lavfi", "-i", rig.Tone(440),
 		"-t", fmt.Sprint(4*segments), "-c:v", "libx264", "-preset", "ultrafast", "-g", "48", clip)
 	c := rig.Up(t, rig.Options{Slots: 4, Flags: []string{"--public"}, Catalog: "id,source\nfilm," + clip + "\n"})
 	c.Wick("warm", "film", "--wait")

@@ -1,24 +1,25 @@
 import Hls from "hls.js";
+import { strictHls } from "./players.js";
 
 /** @typedef {{time: number, height: number, frames: number, audioBytes: number}} Moment */
 
 /**
  * Plays a title as a viewer would: it starts, seeks, switches rendition and watches to the end.
- * Any error of hls.js or of the decoder rejects the promise, even one that they would recover from.
+ * A refusal, or any error of the decoder or from strictHls, rejects the promise, even if the player would recover.
  * @param {string} url the multivariant playlist
  * @param {number} seekTo seconds
  * @returns {Promise<Record<string, Moment>>}
  */
 export async function watch(url, seekTo) {
   const video = document.body.appendChild(document.createElement("video"));
-  const hls = new Hls({ autoStartLoad: false, maxBufferLength: 4, maxMaxBufferLength: 4, enableWorker: false });
   /** @type {Error | undefined} */
   let failure;
-  hls.on(Hls.Events.ERROR, (_, { details, error }) => {
-    // A stall is the time that a cold seek takes, and a switch aborts the load that it overtakes.
-    if (details !== Hls.ErrorDetails.BUFFER_STALLED_ERROR && details !== Hls.ErrorDetails.INTERNAL_ABORTED) {
-      failure = new Error(`hls.js: ${details}: ${error.message}`);
-    }
+  const config = { autoStartLoad: false, maxBufferLength: 4, maxMaxBufferLength: 4 };
+  const hls = strictHls(Hls, config, video, (why) => {
+    failure = new Error(`hls.js: ${why}`);
+  });
+  hls.on(Hls.Events.ERROR, (_, { details, response }) => {
+    if (response?.code === 503) failure = new Error(`hls.js: ${details}: a segment was refused`);
   });
   video.addEventListener("error", () => {
     failure = new Error(`decoder: ${video.error?.message}`);

@@ -1,4 +1,4 @@
-// hls.js, Shaka and dash.js at their default settings, behind one interface.
+// hls.js, Shaka and dash.js behind one interface, at their default settings but for those that a busy machine trips.
 
 /**
  * @typedef {object} Player
@@ -6,6 +6,7 @@
  * @property {(language: string) => void} read
  * @property {() => void} surround chooses 5.1, as a home cinema does
  * @property {(time: number) => Promise<Thumbnail>} thumbnail
+ * @property {() => number[]} heights those of the rungs in its menu, lowest first
  * @property {(top: boolean) => number} keepTo chooses the highest or the lowest rung from a coming segment on, and gives its height
  * @typedef {{picture: CanvasImageSource, x: number, y: number, width: number, height: number}} Thumbnail
  * @typedef {{server?: string, keys?: Record<string, string>}} Licence a ClearKey server, or keys by their ids in hexadecimal
@@ -19,7 +20,7 @@
  * @param {string} name
  * @returns {Promise<any>}
  */
-function library(path, name) {
+export function library(path, name) {
   return new Promise((resolve, reject) => {
     const onload = () => resolve(Reflect.get(window, name));
     document.head.append(
@@ -37,6 +38,46 @@ const stillEncoding = (request) =>
   request.status === 503 &&
   new TextDecoder().decode(request.response).includes("still being encoded");
 
+/**
+ * Makes an hls.js that reports each error to fail, unless a busy machine or a cold segment explains it.
+ *
+ * Once a seek has left two buffered ranges, hls.js would nudge any video that waits, even for a slow decoder, and call
+ * that an error. This one neither nudges nor skips a hole. A wait then ends by itself, and a flaw stops the playback.
+ * @param {typeof import("hls.js").default} Hls
+ * @param {Partial<import("hls.js").HlsConfig>} config
+ * @param {HTMLVideoElement} video
+ * @param {(why: string) => void} fail
+ * @param {boolean} slow starts are expected to be refused
+ */
+export function strictHls(Hls, config, video, fail, slow = false) {
+  const hls = new Hls({
+    ...config,
+    nudgeMaxRetry: -1, // with 0, the first nudge would be a fatal error
+    enableWorker: false, // hls.js finds a segment empty if a switch asks for it again while the worker has it
+  });
+  let soughtTo = config.startPosition ?? 0;
+  video.addEventListener("seeking", () => {
+    soughtTo = video.currentTime;
+  });
+  hls.on(Hls.Events.ERROR, (_, { details, error, bufferInfo: ahead, fatal, networkDetails }) => {
+    // A segment that has yet to come leaves a longer gap.
+    const beforeHole = ahead && ahead.len > 0 && (ahead.nextStart ?? Infinity) - ahead.end < 3.5;
+    const harmless =
+      slow ||
+      (details === Hls.ErrorDetails.BUFFER_STALLED_ERROR && !beforeHole) ||
+      details === Hls.ErrorDetails.INTERNAL_ABORTED || // a switch aborts the load that it overtakes
+      (video.currentTime - soughtTo < 0.5 && stillEncoding(networkDetails));
+    if (fatal || !harmless) fail(`${details}: ${error} ${JSON.stringify(ahead)}`);
+  });
+  return hls;
+}
+
+/**
+ * Shaka looks for gaps every 250 ms. Until it has seen one seek end, it may take the next for a gap
+ * before its buffer, and jump back. A page's timers fire in order, however busy the machine is.
+ */
+export const afterShakasPoll = () => new Promise((wake) => setTimeout(wake, 300));
+
 const clearKey = "org.w3.clearkey";
 
 /** @param {string} hex */
@@ -48,6 +89,9 @@ const base64URL = (hex) =>
 
 /** @param {string} url */
 const fetchPicture = async (url) => createImageBitmap(await (await fetch(url)).blob());
+
+/** @param {{height: number}[]} rungs */
+const heightsOf = (rungs) => rungs.map(({ height }) => height).sort((a, b) => a - b);
 
 /** Each loads its library, and gives the function that starts playback. @type {Record<string, () => Promise<Opener>>} */
 export const players = {
@@ -68,27 +112,13 @@ export const players = {
         },
       };
       const drm = licence.server ? { emeEnabled: true, drmSystems: { [clearKey]: system } } : {};
-      const hls = new Hls({ startPosition: from, ...drm });
-      // A stall is the time that a cold seek takes, and a switch aborts the load that it overtakes.
-      const harmless = [Hls.ErrorDetails.BUFFER_STALLED_ERROR, Hls.ErrorDetails.INTERNAL_ABORTED];
-      let soughtTo = from;
-      video.addEventListener("seeking", () => {
-        soughtTo = video.currentTime;
-      });
-      hls.on(Hls.Events.ERROR, (_, { details, error, bufferInfo: ahead, fatal, networkDetails }) => {
-        if (!fatal && (slow || (video.currentTime - soughtTo < 0.5 && stillEncoding(networkDetails)))) return;
-        // Once a seek has left it two ranges, it nudges any video that waits: for its decoder just after a seek, or
-        // for a cold segment. Neither is a flaw of the media. A gap that is shorter than a segment is.
-        const waits = ahead && (video.currentTime - soughtTo < 0.5 || ahead.len < 2);
-        const idle = waits && (ahead.nextStart ?? Infinity) - ahead.end > 3.5;
-        if (harmless.includes(details) || (details === Hls.ErrorDetails.BUFFER_NUDGE_ON_STALL && idle)) return;
-        fail(`${details}: ${error}`);
-      });
+      const hls = strictHls(Hls, { startPosition: from, ...drm }, video, fail, slow);
       hls.attachMedia(video);
       hls.loadSource(url);
       return {
         hear: (lang) => hls.setAudioOption({ lang }),
         read: (lang) => hls.setSubtitleOption({ lang }),
+        heights: () => hls.levels.map((level) => level.height),
         keepTo(top) {
           const level = top ? hls.levels.length - 1 : 0;
           hls.nextLevel = level;
@@ -119,6 +149,8 @@ export const players = {
     const shaka = await library("shaka-player/dist/shaka-player.compiled.js", "shaka");
     return async (video, url, from, fail, _slow, licence) => {
       const player = new shaka.Player();
+      // A busy machine drops frames and stalls the decoder. Shaka would then ban the rung for 30 s, and skip ahead.
+      player.configure({ abr: { droppedFrames: false }, streaming: { stallEnabled: false } });
       if (licence.server) player.configure({ drm: { servers: { [clearKey]: licence.server } } });
       if (licence.keys) player.configure("drm.clearKeys", licence.keys);
       player.addEventListener("error", (/** @type {CustomEvent} */ event) => fail(JSON.stringify(event.detail)));
@@ -129,6 +161,7 @@ export const players = {
       return {
         hear: (language) => player.selectAudioTrack(find(player.getAudioTracks(), language)),
         read: (language) => player.selectTextTrack(find(player.getTextTracks(), language)),
+        heights: () => heightsOf(player.getVariantTracks()),
         keepTo(top) {
           /** @type {{ bandwidth: number, height: number }[]} */
           const variants = player.getVariantTracks();
@@ -171,6 +204,7 @@ export const players = {
           for (const track of player.getTracksFor("audio")) if (track.lang === language) player.setCurrentTrack(track);
         },
         read: (language) => player.setTextTrack(player.getTracksFor("text").findIndex(({ lang }) => lang === language)),
+        heights: () => heightsOf(player.getRepresentationsByType("video")),
         keepTo(top) {
           const rung = player.getRepresentationsByType("video").at(top ? -1 : 0);
           player.updateSettings({ streaming: { abr: { autoSwitchBitrate: { video: false } } } });

@@ -51,7 +51,7 @@ func eachFilm(t *testing.T, play func(*testing.T, film)) {
 	t.Run("surround sound and a last segment of one frame", func(t *testing.T) {
 		rig.Parallel(t)
 		source := videotest.Make(t, "film.mkv", "-c:v libx264 -preset ultrafast -c:a ac3",
-			videotest.Video("1920:1080", "30", 601), videotest.Audio(48000, 20)+",pan=5.1(side)|FC=c0")
+			videotest.Video("1920:1080", "30", 601), rig.Tone(440)+",atrim=end=20,pan=5.1(side)|FC=c0")
 		play(t, film{Cluster: from(t, source), frames: 601, fps: 30, groups: 2})
 	})
 }

@@ -14,6 +14,9 @@ import (
 )
 
 func TestPrewarmLearnsFromPlaylistsAloneAndRemembersAfterAnElection(t *testing.T) {
+	if rig.Simulates(t, TestPrewarmLearnsFromPlaylistsAloneAndRemembersAfterAnElection) {
+		return
+	}
 	rig.Parallel(t)
 	c := rig.Up(t, rig.Options{Prewarm: true, Slots: 4, BytesScale: 0.01, Catalog: rig.Titles(2000, 600)})
 	c.Wick("prewarm", "pause")

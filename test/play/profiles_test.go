@@ -34,7 +34,7 @@ func variantsOf(c *rig.Cluster) map[string]variant {
 func TestPlayersSwitchAmongAProfilesRungsAndAChangeKeepsThoseThatStay(t *testing.T) {
 	rig.Parallel(t)
 	source := videotest.Make(t, "film.mp4", "-c:v libx264 -preset veryfast -g 60 -sc_threshold 0 -bf 3 -b_strategy 0 -c:a aac",
-		"testsrc2=size=640x360:rate=30:duration=39.5", videotest.Audio(48000, 40))
+		"testsrc2=size=640x360:rate=30:duration=39.5", rig.Tone(440)+",atrim=end=40")
 	c := rig.Up(t, rig.Options{Slots: 2, Flags: []string{"--public"}})
 	c.Wick("profile", "set", "mine", "--rungs", "144:100k:15fps,source", "--stereo-bitrate", "64k")
 	c.Wick("catalog", "import", c.WriteFile("film.csv", "id,source,profile\nfilm,"+source+",mine\n"))
@@ -64,7 +64,7 @@ func TestPlayersSwitchAmongAProfilesRungsAndAChangeKeepsThoseThatStay(t *testing
 func TestPlayersPlayATrimmedTitleWithACueAndAC3(t *testing.T) {
 	rig.Parallel(t)
 	source := videotest.Make(t, "film.mkv", "-c:v libx264 -preset veryfast -c:a ac3",
-		videotest.Video("320:180", "30", 360), videotest.Audio(48000, 12)+",pan=5.1(side)|FC=c0")
+		videotest.Video("320:180", "30", 360), rig.Tone(440)+",atrim=end=12,pan=5.1(side)|FC=c0")
 	c := rig.Up(t, rig.Options{Slots: 2, Flags: []string{"--public"}})
 	c.Wick("profile", "set", "tv", "--rungs", "240", "--pass-ac3")
 	c.Wick("catalog", "import", c.WriteFile("film.csv", "id,source,profile,start,end,cues\nfilm,"+source+",tv,2,10.5,7.3\n"))

@@ -20,7 +20,7 @@ func TestFFmpegPlaysTheNewCutOfAReplacedTitle(t *testing.T) {
 	ffmpeg := need.Program(t, "ffmpeg")
 	cut := func(colour string) string {
 		path := filepath.Join(t.TempDir(), "film.mp4")
-		rig.Run(t, ffmpeg, "-v", "error", "-f", "lavfi", "-i", "color="+colour+":size=256x144:rate=24", "-f", "lavfi", "-i", "sine", "-t", "5", path)
+		rig.Run(t, ffmpeg, "-v", "error", "-f", "lavfi", "-i", "color="+colour+":size=256x144:rate=24", "-f", "lavfi", "-i", rig.Tone(440), "-t", "5", path)
 		return fmt.Sprintf("id,source\nfilm,%s\n", path)
 	}
 	c := rig.Up(t, rig.Options{Slots: 2, Catalog: cut("black")})

@@ -31,6 +31,11 @@ export async function downAndUp(name, url, lines, crowd) {
   const lower = fetched;
   const left = await until(() => fetched.index >= lower.index + 3);
   await fetch(`${crowd}/go`, { mode: "no-cors" });
+  // hls.js buffers 60 MB, which is minutes of a low rung. It may fetch nothing until much of that has played.
+  while (fetched.height !== top && fetched.index * SEGMENT > video.currentTime + 60 && video.currentTime < 400) {
+    const from = video.currentTime;
+    await until(() => fetched.height === top || video.currentTime > from + SEGMENT);
+  }
   const up = await until(() => fetched.height === top);
   const result = { down: down - settled, up: up - left, lower: lower.height, stalls };
 

@@ -1,15 +1,10 @@
 // Reads a title's subtitles off the screen. run.js calls this in a page.
 
+import { afterShakasPoll } from "./players.js";
 import { start } from "./viewings.js";
 
-/**
- * Shaka looks for gaps every 250 ms. Until it has seen one seek end, it may take the next for a gap
- * before its buffer, and jump back. A page's timers fire in order, however busy the machine is.
- */
-const AFTER_SHAKAS_POLL_MS = 300;
-
 /** @param {HTMLVideoElement} video */
-const textOn = (video) =>
+export const textOn = (video) =>
   [...video.textTracks]
     .flatMap((track) => (track.mode === "showing" ? [...(track.activeCues ?? [])] : []))
     .map((cue) => /** @type {VTTCue} */ (cue).getCueAsHTML().textContent)
@@ -45,7 +40,7 @@ export async function read(name, url, looks) {
     video.currentTime = look.At;
     await until(() => !video.seeking && (text() === look.Text || video.currentTime > look.At + 4));
     seen.push(text());
-    await new Promise((wake) => setTimeout(wake, AFTER_SHAKAS_POLL_MS));
+    await afterShakasPoll();
   }
   return seen;
 }

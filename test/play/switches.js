@@ -9,15 +9,11 @@ import { start } from "./viewings.js";
  * @param {string} url
  */
 export async function switchBackAndForth(name, url) {
-  const { video, player, until } = await start(name, url, 0);
+  const { video, until, switchTo } = await start(name, url, 0);
   await until(() => video.currentTime > 0);
   video.playbackRate = 4;
   const heights = [];
-  for (const top of [false, true, false]) {
-    const height = player.keepTo(top);
-    await until(() => video.videoHeight === height);
-    heights.push(height);
-  }
+  for (const top of [false, true, false]) heights.push(await switchTo(top));
   await until(() => video.ended);
   const { played } = video;
   if (played.length > 1) throw new Error(`it skipped from ${played.end(0)} to ${played.start(1)} s`);

@@ -39,7 +39,18 @@ export async function start(name, url, from, slow = false, licence = {}) {
     if (failure) throw new Error(`${name}, until ${holds}: ${failure}`);
     return elapsed();
   }
-  return { video, player, until, picture, began };
+
+  /**
+   * Chooses the highest or the lowest rung, and gives its height once a later segment plays in it. The segment on the
+   * screen may have that height already, and a second choice at once makes hls.js lose track of its buffer.
+   * @param {boolean} top
+   */
+  async function switchTo(top) {
+    const [aSegmentLater, height] = [video.currentTime + 4, player.keepTo(top)];
+    await until(() => video.currentTime > aSegmentLater && video.videoHeight === height);
+    return height;
+  }
+  return { video, player, until, switchTo, picture, began };
 }
 
 /**
@@ -89,9 +100,10 @@ export async function changeTracks(name, url) {
  * player had fetched before the viewer chose 5.1, and those that it fetched after a seek with that choice.
  * @param {string} name
  * @param {string} url
+ * @param {import("./players.js").Licence} licence
  */
-export async function chooseSurround(name, url) {
-  const { video, player, until } = await start(name, url, 0);
+export async function chooseSurround(name, url, licence) {
+  const { video, player, until } = await start(name, url, 0, false, licence);
   const pitch = listen(video);
   const fetched = () => {
     const names = performance

@@ -7,7 +7,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"runtime"
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/encode/videotest"
@@ -20,16 +19,24 @@ const FolderVariable = "RIG_PROGRAMS"
 const NoDebugInfo = "-ldflags=-w"
 
 // Releases has the commit of each release, by its cluster version.
-var Releases = map[member.Version]string{1: "8f390b0", 2: "5efda83", 3: "4d0abc7", 4: "40ca1f5", 5: "0c8a41c", 6: "f6e34e0", 7: "9edf7bb", 8: "c0aef7c"}
+var Releases = map[member.Version]string{1: "8f390b0", 2: "5efda83", 3: "4d0abc7", 4: "40ca1f5", 5: "0c8a41c", 6: "f6e34e0", 7: "9edf7bb", 8: "c0aef7c", 9: "3e978b05"}
 
 // ErrNoHistory means that a commit can't be built, because this copy of the repository lacks it.
 var ErrNoHistory = errors.New("the repository's history: run git fetch --unshallow")
 
 // Root is the repository's top folder.
-func Root() string {
-	_, file, _, _ := runtime.Caller(0)
-	return filepath.Join(filepath.Dir(file), "..", "..")
-}
+func Root() string { return root }
+
+// root is found before any test can change the working folder. The source's own path would not do under -trimpath.
+var root = func() string {
+	dir, _ := os.Getwd()
+	for ; dir != filepath.Dir(dir); dir = filepath.Dir(dir) {
+		if _, err := os.Stat(filepath.Join(dir, "go.mod")); err == nil {
+			break
+		}
+	}
+	return dir
+}()
 
 // Folder keeps each build in a subfolder, with wick-encoder beside wick if this machine can build it.
 // Its methods give the path of wick, and build it only if it is not there yet.

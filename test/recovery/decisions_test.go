@@ -103,6 +103,9 @@ func (s *story) revisions(n *rig.Node, id string) (films []int) {
 func (s *story) check() {
 	s.t.Helper()
 	for _, n := range s.Nodes {
+		s.checkZones(n)
+		s.checkSettings(n)
+		s.checkSubjects(n)
 		for _, title := range titles {
 			s.checkTitle(n, title)
 		}
@@ -135,12 +138,14 @@ func (s *story) checkTitle(n *rig.Node, title string) {
 		if f.title != title || f.path == "" {
 			continue
 		}
-		reply := n.Get(f.path)
-		switch lives := slices.Contains(living, i+1); {
-		case !lives || s.knows.Closed(title):
-			require.Contains(s.t, []int{http.StatusNotFound, http.StatusGone}, reply.Status, "film %d of %s at %s", i+1, title, n.ID)
-		case plays:
-			require.Equal(s.t, f.digest, s.segment(n, f.path), "film %d of %s at %s", i+1, title, n.ID)
+		for path, digest := range map[string]string{f.path: f.digest, f.preparedPath(): f.preparedDigest} {
+			reply := n.Get(path)
+			switch lives := slices.Contains(living, i+1); {
+			case !lives || s.knows.Closed(title):
+				require.Contains(s.t, []int{http.StatusNotFound, http.StatusGone}, reply.Status, "%s of film %d at %s", path, i+1, n.ID)
+			case plays:
+				require.Equal(s.t, digest, s.segment(n, path), "%s of film %d at %s", path, i+1, n.ID)
+			}
 		}
 	}
 }
@@ -157,6 +162,7 @@ func (s *story) watch(n *rig.Node, f *film) {
 		at = next
 	}
 	f.path, f.digest = at.Path, s.segment(n, at.Path)
+	f.preparedDigest = s.segment(n, f.preparedPath())
 }
 
 // segment asks again for as long as the node says so, since it may have to be encoded again.

@@ -9,7 +9,6 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-	"syscall"
 
 	"github.com/stretchr/testify/require"
 
@@ -28,20 +27,25 @@ func (s *story) operator(args ...string) string {
 
 func (s *story) backUp() {
 	path := filepath.Join(s.t.TempDir(), "backup")
+	hashes := s.maybePrune()
 	s.operator("ledger", "backup", path)
-	s.backups = append(s.backups, keepsake{path, s.knows})
+	s.backups = append(s.backups, keepsake{path, s.knows, hashes})
 }
 
-func (s *story) restoreLate() {
+func (s *story) restoreLate() { s.restore() }
+
+func (s *story) restore() keepsake {
 	backup := pick(s, s.backups)
 	s.Note("%s", s.operator("ledger", "restore", backup.path))
 	s.knows = s.knows.TakeIn(backup.knows)
+	s.checkHashes(backup.hashes)
+	return backup
 }
 
 // stop ends the nodes in order, so that the oracle knows exactly what each disk has.
 func (s *story) stop() {
 	for _, n := range s.Nodes {
-		require.NoError(s.t, syscall.Kill(n.ProcessID(), syscall.SIGTERM))
+		n.Terminate()
 	}
 	rig.Await(s.t, "the nodes stop", func() bool { return !slices.ContainsFunc(s.Nodes, func(n *rig.Node) bool { return n.Running() }) })
 }
@@ -62,7 +66,7 @@ func (s *story) snapshot() {
 	for _, n := range s.Nodes {
 		rig.Run(s.t, "cp", "-a", n.Data, filepath.Join(folder, n.ID))
 	}
-	s.snapshots = append(s.snapshots, keepsake{folder, s.knows})
+	s.snapshots = append(s.snapshots, keepsake{path: folder, knows: s.knows})
 	s.start()
 	s.Coordinator()
 }
@@ -115,11 +119,11 @@ func (s *story) disaster() {
 		s.Note("every ledger is lost, and every disk but %s's", survivor.ID)
 		s.replace("", wholeFolder, s.Except(survivor)...)
 		s.replace("", ledgerOnly, survivor)
-		s.knows = s.knows.OnDisk()
+		s.knows, s.lostEverything = s.knows.OnDisk(), true
 	case 3:
 		s.Note("every folder is lost")
 		s.replace("", wholeFolder, s.Nodes...)
-		s.knows = mergetest.Knowledge{}
+		s.knows, s.lostEverything = mergetest.Knowledge{}, true
 	case 4:
 		s.Note("every ledger is lost, but for %s's in %s", survivor.ID, old.path)
 		s.replace("", ledgerOnly, s.Except(survivor)...)
@@ -148,5 +152,18 @@ func (s *story) recover() {
 		return
 	}
 	s.operator("recover", "--accept-loss")
-	s.restoreLate()
+	survivors := s.knows
+	if backup := s.restore(); !survivors.Follows(backup.knows) {
+		s.requireClosed()
+	}
+	s.operator("recover", "--serve")
+}
+
+// requireClosed is for a cluster that may have lost any takedown since its backup.
+func (s *story) requireClosed() {
+	for _, n := range s.Nodes {
+		for _, title := range titles {
+			require.Equal(s.t, http.StatusServiceUnavailable, n.Get("/titles/"+title+"/master.m3u8").Status, "%s at %s", title, n.ID)
+		}
+	}
 }

@@ -11,6 +11,9 @@ import (
 )
 
 func TestBothHoldersAreLostWhileTheDisksAreTight(t *testing.T) {
+	if rig.Simulates(t, TestBothHoldersAreLostWhileTheDisksAreTight) {
+		return
+	}
 	l := newLibrary(t, 5)
 	l.Unbundle(func() {
 		for _, n := range l.Nodes {

@@ -6,6 +6,7 @@ import (
 	"os"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -13,7 +14,7 @@ import (
 	"github.com/wick-cluster/wick/test/rig"
 )
 
-func TestMain(m *testing.M) { rig.Main(m) }
+func TestMain(m *testing.M) { rig.MainWithoutVideo(m) }
 
 // library is a cluster in which one title is saved whole.
 type library struct {
@@ -54,6 +55,7 @@ func (l *library) awaitRepair(live ...*rig.Node) {
 	// A node whose copies have hung may well be the coordinator.
 	asked, _ := l.Coordinator(slices.DeleteFunc(slices.Clone(l.Nodes), func(n *rig.Node) bool { return !n.Running() })...)
 	rig.Await(l.t, "two sound copies of every segment", func() bool {
+		time.Sleep(250 * time.Millisecond) // since each look hashes every disk
 		disks := map[string]map[string]bool{}
 		for _, n := range live {
 			disks[n.ID] = soundHashes(n)
@@ -80,6 +82,9 @@ func (l *library) holders(key media.Key) (nodes []*rig.Node) {
 var opening = media.Key{Title: "t00001"}
 
 func TestTheCountIsExactWhileNothingCanBeRepaired(t *testing.T) {
+	if rig.Simulates(t, TestTheCountIsExactWhileNothingCanBeRepaired) {
+		return
+	}
 	l := newLibrary(t, 5)
 	l.Unbundle(func() {
 		for _, n := range l.Nodes {
@@ -103,6 +108,9 @@ func TestTheCountIsExactWhileNothingCanBeRepaired(t *testing.T) {
 }
 
 func TestBothHoldersOfASegmentAreLost(t *testing.T) {
+	if rig.Simulates(t, TestBothHoldersOfASegmentAreLost) {
+		return
+	}
 	l := newLibrary(t, 5)
 	lost := l.holders(opening)
 	rig.Kill(lost...)
@@ -110,6 +118,9 @@ func TestBothHoldersOfASegmentAreLost(t *testing.T) {
 }
 
 func TestBothHoldersComeBackEmpty(t *testing.T) {
+	if rig.Simulates(t, TestBothHoldersComeBackEmpty) {
+		return
+	}
 	l := newLibrary(t, 5)
 	lost := l.holders(opening)
 	rig.Kill(lost...)
@@ -121,9 +132,8 @@ func TestBothHoldersComeBackEmpty(t *testing.T) {
 }
 
 func TestADiskThatRottedAllOverIsRewritten(t *testing.T) {
-	t.Parallel()
 	for name, flags := range map[string][]string{"packs": {fmt.Sprint("--bytes-scale=", rig.PackScale)}, "files": nil} {
-		t.Run(name, func(t *testing.T) {
+		t.Run(name, rig.Simulated(func(t *testing.T) {
 			l := newLibrary(t, 3, flags...)
 			rotten := l.holders(opening)[0]
 			rotten.Kill()
@@ -133,11 +143,14 @@ func TestADiskThatRottedAllOverIsRewritten(t *testing.T) {
 			}
 			rotten.Start()
 			l.awaitRepair(l.Nodes...)
-		})
+		}))
 	}
 }
 
 func TestCopiesSpreadAgainWhenTheOtherHostReturns(t *testing.T) {
+	if rig.Simulates(t, TestCopiesSpreadAgainWhenTheOtherHostReturns) {
+		return
+	}
 	l := newLibrary(t, 3, "--hosts=2")
 	alone := l.Nodes[slices.IndexFunc(l.Nodes, func(n *rig.Node) bool {
 		others := l.Except(n)

@@ -58,6 +58,9 @@ func saveOpenings(t *testing.T, c *rig.Cluster, skip, count int) rig.Saved {
 }
 
 func TestCopiesOutliveEveryLedger(t *testing.T) {
+	if rig.Simulates(t, TestCopiesOutliveEveryLedger) {
+		return
+	}
 	rig.Parallel(t)
 	c := rig.Up(t, rig.Options{})
 	saved := saveOpenings(t, c, 0, 8)
@@ -73,6 +76,9 @@ func TestCopiesOutliveEveryLedger(t *testing.T) {
 }
 
 func TestCopiesOutliveALedgerThatIsBehind(t *testing.T) {
+	if rig.Simulates(t, TestCopiesOutliveALedgerThatIsBehind) {
+		return
+	}
 	rig.Parallel(t)
 	c := rig.Up(t, rig.Options{})
 	behind := c.Nodes[2]
@@ -87,6 +93,9 @@ func TestCopiesOutliveALedgerThatIsBehind(t *testing.T) {
 }
 
 func TestCopiesThatAreNewerThanTheBackup(t *testing.T) {
+	if rig.Simulates(t, TestCopiesThatAreNewerThanTheBackup) {
+		return
+	}
 	rig.Parallel(t)
 	c := rig.Up(t, rig.Options{})
 	older := saveOpenings(t, c, 0, 4)
@@ -103,6 +112,9 @@ func TestCopiesThatAreNewerThanTheBackup(t *testing.T) {
 }
 
 func TestADeletionOutlivesEveryLedger(t *testing.T) {
+	if rig.Simulates(t, TestADeletionOutlivesEveryLedger) {
+		return
+	}
 	rig.Parallel(t)
 	c := rig.Up(t, rig.Options{})
 	kept := saveOpenings(t, c, 0, 2)
@@ -130,6 +142,9 @@ func TestADeletionOutlivesEveryLedger(t *testing.T) {
 }
 
 func TestADeletionErasesTheTracksThatOnlyALostLedgerKnew(t *testing.T) {
+	if rig.Simulates(t, TestADeletionErasesTheTracksThatOnlyALostLedgerKnew) {
+		return
+	}
 	rig.Parallel(t)
 	c := rig.Up(t, rig.Options{Catalog: rig.Titles(2, 600)})
 	c.ShortenLease()

@@ -120,6 +120,7 @@ func (c *Cluster) stateAilment(as record.StatedKind, victims ...*Node) (end func
 
 // SlowCPU lets the node run for only so long in each period, as a CPU quota does, until mend is called.
 func (n *Node) SlowCPU(runs, period time.Duration) (mend func()) {
+	requireReal(n.cluster.t, "SlowCPU")
 	process, err := os.FindProcess(n.ProcessID())
 	require.NoError(n.cluster.t, err)
 	return n.stutter(runs, period, func() { _ = process.Signal(syscall.SIGSTOP) }, func() { _ = process.Signal(syscall.SIGCONT) })

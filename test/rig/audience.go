@@ -3,6 +3,7 @@
 package rig
 
 import (
+	"encoding/json"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -12,8 +13,10 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/wick-cluster/wick/internal/measure/check"
 	"github.com/wick-cluster/wick/internal/measure/record"
 	"github.com/wick-cluster/wick/test/harness"
 )
@@ -65,7 +68,7 @@ func (c *Cluster) Watch(flags ...string) *Audience {
 	return a
 }
 
-// NoMajority says that from now until end is called no majority can work together. Refusals are right then.
+// NoMajority says that from now until end is called no majority can work together. New viewers may be refused then.
 // Which nodes the test has killed, paused or cut off is known without this.
 func (a *Audience) NoMajority() (end func()) { return a.cluster.up.Faults.Begin(record.NoMajority, "") }
 
@@ -98,6 +101,48 @@ func (a *Audience) Stop() *record.Record {
 	return rec
 }
 
+// stopAndState is Stop, and writes the test's faults into the record.
+func (a *Audience) stopAndState() (_ *record.Record, began time.Time) {
+	c := a.cluster
+	c.t.Helper()
+	rec := a.Stop()
+	began = a.begun.Add(time.UnixMicro(rec.Run.Began).Sub(a.begun)) // with the monotonic clock
+	c.up.Faults.State(rec, began)
+	require.NoError(c.t, rec.Save(a.record))
+	c.t.Logf("stated: %v", rec.Stated)
+	c.t.Logf("the viewers began at %s", began.Format(time.StampMilli))
+	if simulated() {
+		assert.Empty(c.t, unsavedWithNoFault(rec), "unsaved replies, far from any fault")
+	}
+	return rec, began
+}
+
+// unsavedWithNoFault lists the unsaved replies that no stated fault explains. "wick check" lets those pass that state a late commit, since
+// a real machine may stall. A simulated one does not.
+func unsavedWithNoFault(rec *record.Record) []record.Segment {
+	aftermath := record.TimeOf(7 * time.Second)
+	ofCatalogue := []record.StatedKind{record.Withdrawn, record.TakenDown, record.Replaced}
+	return slices.DeleteFunc(slices.Clone(rec.Unsaved), func(s record.Segment) bool {
+		return slices.ContainsFunc(rec.Stated, func(f record.Stated) bool {
+			return !slices.Contains(ofCatalogue, f.Kind) && f.From <= s.Served() && s.Asked-aftermath <= f.To
+		})
+	})
+}
+
+// JudgeAnswers is Judge for P1 and P2 alone, which hold whatever fails. The other promises need a majority.
+func (a *Audience) JudgeAnswers(flags ...string) {
+	c := a.cluster
+	c.t.Helper()
+	rec, _ := a.stopAndState()
+	require.NotEmpty(c.t, rec.Segments, "the viewers got nothing")
+	verdict, complaint, _ := run(Binary(c.t), slices.Concat([]string{"check", a.record, "--json"}, flags, c.address())...)
+	var result check.Result
+	require.NoError(c.t, json.Unmarshal([]byte(verdict), &result), complaint)
+	for _, promise := range []check.Promise{check.SavedForever, check.ManifestsHold} {
+		require.Zero(c.t, result.Of(promise).Violations, "P%d BROKEN: %q", promise, result.Of(promise).Examples)
+	}
+}
+
 // firstBreach finds each broken promise in a verdict, with its first example.
 var firstBreach = regexp.MustCompile(`P\d BROKEN.*\n.*`)
 
@@ -108,19 +153,16 @@ func (a *Audience) Judge(flags ...string) *record.Record {
 	c.t.Helper()
 	calm := time.Now()
 	time.Sleep(leadIn)
-	rec := a.Stop()
-
-	began := a.begun.Add(time.UnixMicro(rec.Run.Began).Sub(a.begun)) // with the monotonic clock
-	c.up.Faults.State(rec, began)
-	require.NoError(c.t, rec.Save(a.record))
-	c.t.Logf("stated: %v", rec.Stated)
-	c.t.Logf("the viewers began at %s", began.Format(time.StampMilli))
+	rec, began := a.stopAndState()
 	for _, s := range rec.Starts {
 		took := s.Took.Duration()
 		slowForWarm := !rec.WasCold(&s) && took > WarmLimit
 		if took > ColdLimit || slowForWarm {
 			c.t.Logf("%s a slow start: %+v", began.Add(s.Began.Duration()).Format(time.StampMilli), s)
 		}
+	}
+	if c.lease != "" {
+		flags = append(flags, "--lease", c.lease)
 	}
 	verdict, complaint, err := run(Binary(c.t), slices.Concat([]string{"check", a.record, "--no-refusals"}, flags, c.address())...)
 	c.t.Logf("wick check:\n%s", verdict)

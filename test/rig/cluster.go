@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
@@ -39,6 +40,9 @@ type Options struct {
 	// OnDisk keeps the data in the temporary folder. By default it is in memory, where there is
 	// room, so that another program's disk writes don't add a stall that the test did not plan.
 	OnDisk bool
+	// Port is the first port, if it can't be any free one. Data is what "wick up" finds in its folder.
+	Port int
+	Data fs.FS
 }
 
 func (o Options) parent() string {
@@ -69,21 +73,31 @@ type Cluster struct {
 
 	t        testing.TB
 	scratch  string
+	lease    string // the read lease, if the test has shortened it
 	port     int
 	up       *harness.Cluster
 	imported int      // titles made by NewTitles
-	network  *network // nil until Unbundle
+	network  *network // on real processes, nil until Unbundle
 }
 
 // Up starts a cluster and waits until it is ready.
 func Up(t testing.TB, o Options) *Cluster {
 	t.Helper()
-	binary := cmp.Or(o.Binary, os.Getenv("RIG_WICK"), Binary(t))
+	binary := Binary(t)
+	if o.Binary != "" || len(o.Env) > 0 || throughFront {
+		requireReal(t, "a binary, an environment or a front of its own")
+	}
+	if !simulated() {
+		binary = cmp.Or(o.Binary, os.Getenv("RIG_WICK"), binary)
+	}
 	folder, err := os.MkdirTemp(o.parent(), "wick-test-") //nolint:usetesting // it may be kept
 	require.NoError(t, err)
-	c := &Cluster{t: t, scratch: folder, Dir: filepath.Join(folder, "data"), port: Ports(t)}
-	c.up = &harness.Cluster{Binary: binary, Dir: c.Dir, Env: o.Env, Log: filepath.Join(folder, "up.log")}
+	c := &Cluster{t: t, scratch: folder, Dir: filepath.Join(folder, "data"), port: cmp.Or(o.Port, Ports(t))}
+	c.up = &harness.Cluster{Binary: binary, Dir: c.Dir, Env: append(envOf(binary), o.Env...), Log: filepath.Join(folder, "up.log")}
 	t.Cleanup(c.cleanUp)
+	if o.Data != nil {
+		require.NoError(t, os.CopyFS(c.Dir, o.Data))
+	}
 	c.up.Flags = append([]string{
 		"--port", strconv.Itoa(c.port),
 		"--nodes", strconv.Itoa(cmp.Or(o.Nodes, 3)), "--slots", strconv.Itoa(cmp.Or(o.Slots, 16)),
@@ -95,6 +109,9 @@ func Up(t testing.TB, o Options) *Cluster {
 		c.up.Flags = append(c.up.Flags, "--public")
 	}
 	c.Start()
+	if simulated() {
+		c.network = newNetwork(c.Nodes)
+	}
 	return c
 }
 
@@ -109,9 +126,10 @@ func (c *Cluster) WriteFile(name, content string) string {
 	return path
 }
 
-// Start runs "wick up" on the cluster's folder.
-func (c *Cluster) Start() {
+// Start runs "wick up" on the cluster's folder. Any flags are added to those that it had.
+func (c *Cluster) Start(flags ...string) {
 	c.t.Helper()
+	c.up.Flags = append(c.up.Flags, flags...)
 	ctx, cancel := context.WithTimeout(context.Background(), Patience)
 	defer cancel()
 	require.NoError(c.t, c.up.Start(ctx))
@@ -196,10 +214,16 @@ func (c *Cluster) Wick(args ...string) string {
 	return out
 }
 
-// Restore runs "wick ledger restore" with the cluster file, which a recovered cluster asks for.
+// Restore runs "wick ledger restore" with the cluster file, which a recovered cluster asks for. If the backup is the
+// last record, it goes on to "wick recover --serve", as an operator with no takedown to repeat would.
 func (c *Cluster) Restore(backup string) string {
 	c.t.Helper()
-	return c.Wick("ledger", "restore", backup, "--cluster", filepath.Join(c.Dir, local.ClusterFileName))
+	file := filepath.Join(c.Dir, local.ClusterFileName)
+	said := c.Wick("ledger", "restore", backup, "--cluster", file)
+	if strings.Contains(said, "--serve") {
+		Run(c.t, c.up.Binary, "recover", "--serve", "--cluster", file)
+	}
+	return said
 }
 
 func (c *Cluster) address() []string {

@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"strconv"
+	"testing/synctest"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
@@ -68,6 +69,7 @@ func (c *Cluster) MountDiskOfCopies(n *Node) (d *Disk) {
 func (n *Node) mountDisk(dir, size string) *Disk {
 	t := n.cluster.t
 	t.Helper()
+	requireReal(t, "a mounted disk")
 	if _, err := os.Stat("/dev/loop-control"); err != nil || os.Geteuid() != 0 {
 		need.Missing(t, "root and loop devices")
 	}
@@ -188,8 +190,12 @@ func (n *Node) Backup() (restore func()) {
 	t := n.cluster.t
 	t.Helper()
 	backup := filepath.Join(n.cluster.scratch, n.ID+".backup")
-	n.Pause()
-	defer n.Resume()
+	if simulated() {
+		synctest.Wait() // and the clock stands still while cp runs
+	} else {
+		n.Pause()
+		defer n.Resume()
+	}
 	Run(t, "cp", "-a", n.Data, backup)
 	return func() {
 		n.Wipe()

@@ -40,7 +40,7 @@ type Front struct {
 type Server struct {
 	URL string
 	Dir string
-	cmd *exec.Cmd
+	cmd *harness.Cmd
 }
 
 // ProcessID is that of the server's only process.

@@ -7,5 +7,6 @@ import "github.com/wick-cluster/wick/internal/ledger/readlease"
 // ShortenLease sets the shortest read lease, for a test whose takedowns would otherwise wait 30 s for a node that it has killed.
 func (c *Cluster) ShortenLease() {
 	c.t.Helper()
-	c.Wick("lease", readlease.MinLength.String())
+	c.lease = readlease.MinLength.String()
+	c.Wick("lease", c.lease)
 }

@@ -12,8 +12,15 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wick-cluster/wick/internal/encode/videotest"
 	"github.com/wick-cluster/wick/internal/need"
 )
+
+// Tone is a filter graph that plays a tone in mono, without end. It has a faint hiss, as recorded sound has. A segment of
+// a pure tone takes the AAC encoder 0.5 to 0.7 s in place of 0.1 s, and every cold start would wait for that.
+func Tone(hertz int) string {
+	return fmt.Sprintf("aevalsrc=0.124*sin(2*PI*%d*t)+0.02*(random(0)-0.5):s=48000", hertz)
+}
 
 // Clip makes an ordinary MP4 of a moving test pattern and a tone, and gives its path.
 func Clip(t testing.TB, size string, seconds int) string {
@@ -21,15 +28,19 @@ func Clip(t testing.TB, size string, seconds int) string {
 	return ClipAtRate(t, size, seconds, 24)
 }
 
+// TinyClip is Clip for a test whose subject is not the picture. A segment of it takes about 30 ms to encode.
+func TinyClip(t testing.TB, seconds int) string {
+	t.Helper()
+	return ClipAtRate(t, "160x90", seconds, 6)
+}
+
 // ClipAtRate is Clip with so many frames a second.
 func ClipAtRate(t testing.TB, size string, seconds, rate int) string {
 	t.Helper()
 	Encoder(t)
-	path := filepath.Join(t.TempDir(), "clip.mp4")
-	Run(t, need.Program(t, "ffmpeg"), "-v", "error",
-		"-f", "lavfi", "-i", fmt.Sprintf("testsrc2=rate=%d:size=%s", rate, size), "-f", "lavfi", "-i", "sine=frequency=440:sample_rate=48000",
-		"-t", fmt.Sprint(seconds), "-c:v", "libx264", "-preset", "ultrafast", "-g", "48", "-pix_fmt", "yuv420p", "-c:a", "aac", path)
-	return path
+	return videotest.Clip(t, "clip.mp4",
+		"-f", "lavfi", "-i", fmt.Sprintf("testsrc2=rate=%d:size=%s", rate, size), "-f", "lavfi", "-i", Tone(440),
+		"-t", fmt.Sprint(seconds), "-c:v", "libx264", "-preset", "ultrafast", "-g", "48", "-pix_fmt", "yuv420p", "-c:a", "aac")
 }
 
 // Browser runs a Node.js script that drives Chromium and must succeed, and gives its output.
@@ -53,9 +64,20 @@ func NodeJS(t testing.TB) string {
 // one of 1,000 Hz. In second 7 its subtitles read "Second 7" and "Déjà & à 7", and so on.
 func Film(t testing.TB) string {
 	t.Helper()
+	return film(t, "testsrc2=rate=24:size=640x360")
+}
+
+// TinyFilm is Film with the picture of TinyClip.
+func TinyFilm(t testing.TB) string {
+	t.Helper()
+	return film(t, "testsrc2=rate=6:size=160x90")
+}
+
+func film(t testing.TB, picture string) string {
+	t.Helper()
 	const seconds = 40
 	folder := t.TempDir()
-	args := []string{"-v", "error", "-f", "lavfi", "-i", "testsrc2=rate=24:size=640x360", "-f", "lavfi", "-i", "sine=400:r=48000", "-f", "lavfi", "-i", "sine=1000:r=48000"}
+	args := []string{"-v", "error", "-f", "lavfi", "-i", picture, "-f", "lavfi", "-i", Tone(400), "-f", "lavfi", "-i", Tone(1000)}
 	for i, words := range []string{"Second", "Déjà & à"} {
 		var cues strings.Builder
 		for s := range seconds {

@@ -12,11 +12,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wick-cluster/wick/internal/measure/record"
+	"github.com/wick-cluster/wick/test/bubble"
 )
 
 // network stands between the nodes. It listens on each node's advertised peer address, finds out
 // which node dialled, and pipes the bytes. A cut holds bytes back, as a dead link does: nothing
 // is refused or closed, and what was sent arrives late if the connection outlives the cut.
+// On simulated time it only keeps account, and passes the links on to the simulated network.
 type network struct {
 	operator atomic.Int64 // the process of the last command that Operate ran
 
@@ -25,19 +27,50 @@ type network struct {
 
 	mu      sync.Mutex
 	changed *sync.Cond
-	cuts    map[route]bool
+	links   map[route]Link // those that are not healthy
 	closed  bool
 }
 
 type route struct{ from, to *Node }
+
+func newNetwork(nodes []*Node) *network {
+	n := &network{nodes: nodes, files: make([]openFiles, len(nodes)), links: map[route]Link{}}
+	n.changed = sync.NewCond(&n.mu)
+	return n
+}
+
+func (n *network) set(from, to []*Node, link Link) {
+	for _, a := range from {
+		for _, b := range to {
+			n.links[route{a, b}] = link
+			if link == (Link{}) {
+				delete(n.links, route{a, b})
+			}
+			if simulated() {
+				bubble.Current().SetLink(a.PeerAddr, b.PeerAddr, link)
+			}
+		}
+	}
+}
+
+func (n *network) heal() {
+	for r := range n.links {
+		n.set([]*Node{r.from}, []*Node{r.to}, Link{})
+	}
+}
+
+func (n *network) isCut(r route) bool { return n.links[r].Held || n.links[r].Dropped }
 
 // Unbundle stops "wick up" and starts each node by itself, behind a network that can be cut.
 // It calls prepare, if given, while the nodes are down.
 func (c *Cluster) Unbundle(prepare func()) {
 	c.t.Helper()
 	c.Stop()
-	c.network = &network{nodes: c.Nodes, files: make([]openFiles, len(c.Nodes)), cuts: map[route]bool{}}
-	c.network.changed = sync.NewCond(&c.network.mu)
+	c.network = newNetwork(c.Nodes)
+	if simulated() {
+		c.startApart(prepare)
+		return
+	}
 	c.t.Cleanup(func() { c.network.change(func() { c.network.closed = true }) })
 	for i, n := range c.Nodes {
 		hidden := loopback(c.port + 2*len(c.Nodes) + i)
@@ -70,35 +103,26 @@ func (c *Cluster) startApart(prepare func()) {
 
 // Mute holds back all that some nodes send to others. The opposite direction still works.
 func (c *Cluster) Mute(from, to []*Node) {
-	c.rewire(func() {
-		for _, a := range from {
-			for _, b := range to {
-				c.network.cuts[route{a, b}] = true
-			}
-		}
-	})
+	c.rewire(func() { c.network.set(from, to, Link{Held: true}) })
 }
 
 // CutOff parts the nodes from the rest, both ways, in place of any earlier cut. Viewers still reach them.
 func (c *Cluster) CutOff(nodes ...*Node) {
 	c.rewire(func() {
-		clear(c.network.cuts)
-		for _, a := range nodes {
-			for _, b := range c.Except(nodes...) {
-				c.network.cuts[route{a, b}], c.network.cuts[route{b, a}] = true, true
-			}
-		}
+		c.network.heal()
+		c.network.set(nodes, c.Except(nodes...), Link{Held: true})
+		c.network.set(c.Except(nodes...), nodes, Link{Held: true})
 	})
 }
 
 // Heal ends every cut.
-func (c *Cluster) Heal() { c.rewire(func() { clear(c.network.cuts) }) }
+func (c *Cluster) Heal() { c.rewire(c.network.heal) }
 
 // rewire changes the cuts, and notes which nodes they part from the majority.
 func (c *Cluster) rewire(edit func()) {
 	c.network.change(func() {
 		edit()
-		c.up.Faults.Set(record.Slow, "links", len(c.network.cuts) > 0)
+		c.up.Faults.Set(record.Slow, "links", len(c.network.links) > 0)
 		for _, n := range c.network.nodes {
 			c.up.Faults.Set(record.CutOff, n.ID, 2*len(c.network.reach(n)) <= len(c.network.nodes))
 		}
@@ -110,7 +134,7 @@ func (n *network) reach(from *Node) []*Node {
 	reached := []*Node{from}
 	for i := 0; i < len(reached); i++ {
 		for _, next := range n.nodes {
-			if !slices.Contains(reached, next) && !n.cuts[route{reached[i], next}] && !n.cuts[route{next, reached[i]}] {
+			if !slices.Contains(reached, next) && !n.isCut(route{reached[i], next}) && !n.isCut(route{next, reached[i]}) {
 				reached = append(reached, next)
 			}
 		}
@@ -128,7 +152,7 @@ func (n *network) change(edit func()) {
 func (n *network) awaitOpen(r route) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	for n.cuts[r] && !n.closed {
+	for n.isCut(r) && !n.closed {
 		n.changed.Wait()
 	}
 }

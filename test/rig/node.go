@@ -50,30 +50,35 @@ func Kill(nodes ...*Node) {
 }
 
 // Children lists the process ids of the node's encoders.
-func (n *Node) Children() []int { return slices.Sorted(maps.Keys(cpuOfChildren(n))) }
+func (n *Node) Children() []int {
+	requireReal(n.cluster.t, "an encoder's process")
+	return slices.Sorted(maps.Keys(cpuOfChildren("", n)))
+}
 
-// cpuOfChildren gives the seconds of CPU that each encoder of these nodes has used, by its process id.
-func cpuOfChildren(nodes ...*Node) map[int]float64 {
+// cpuOfChildren gives the seconds of CPU that each encoder of these nodes has used, by its process id. It counts
+// only programs whose names begin with the prefix.
+func cpuOfChildren(prefix string, nodes ...*Node) map[int]float64 {
 	seconds := map[int]float64{}
 	all, _ := procfs.AllProcs()
 	for _, process := range all {
 		stat, err := process.Stat() // it may have just ended
 		isParent := func(n *Node) bool { return n.ProcessID() == stat.PPID }
-		if err == nil && stat.PPID != 0 && slices.ContainsFunc(nodes, isParent) {
+		if err == nil && stat.PPID != 0 && strings.HasPrefix(stat.Comm, prefix) && slices.ContainsFunc(nodes, isParent) {
 			seconds[stat.PID] = stat.CPUTime()
 		}
 	}
 	return seconds
 }
 
-// AwaitIdleEncoders waits until no encoder has started, ended or worked for 2 s. That is twice as long as
-// a node takes to begin on its spare ones, after the first import of real video.
+// AwaitIdleEncoders waits until no wick-encoder has started, ended or worked for 2 s. That is twice as long as a node
+// takes to begin on its spare ones, after its start or the first import of real video. Those take it over a second of CPU.
 func (c *Cluster) AwaitIdleEncoders() {
 	c.t.Helper()
-	last, since := cpuOfChildren(c.Nodes...), time.Now()
+	const program = "wick-encoder"
+	last, since := cpuOfChildren(program, c.Nodes...), time.Now()
 	Await(c.t, "the encoders are idle", func() bool {
 		time.Sleep(200 * time.Millisecond) // since a look at every process takes CPU from them
-		if now := cpuOfChildren(c.Nodes...); !maps.Equal(now, last) {
+		if now := cpuOfChildren(program, c.Nodes...); !maps.Equal(now, last) {
 			last, since = now, time.Now()
 		}
 		return time.Since(since) > 2*time.Second

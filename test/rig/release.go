@@ -26,6 +26,7 @@ func Release(t *testing.T, version member.Version) string {
 
 // Commit builds wick as it was at a commit, and gives its path. Other tests share it, so don't change it.
 func Commit(t *testing.T, commit string) string {
+	need.FullRun(t, "it needs the repository's history")
 	binary, err := built.Commit(commit)
 	if errors.Is(err, programs.ErrNoHistory) {
 		need.Missing(t, err.Error())

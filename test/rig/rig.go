@@ -7,11 +7,11 @@ package rig
 import (
 	"bytes"
 	"cmp"
+	"errors"
 	"flag"
 	"io/fs"
 	"net"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"runtime"
 	"strconv"
@@ -23,6 +23,7 @@ import (
 
 	"github.com/wick-cluster/wick/internal/encode/videotest"
 	"github.com/wick-cluster/wick/internal/need"
+	"github.com/wick-cluster/wick/test/bubble"
 	"github.com/wick-cluster/wick/test/harness"
 	"github.com/wick-cluster/wick/test/programs"
 )
@@ -33,6 +34,8 @@ const Patience = 60 * time.Second
 var (
 	scratch string          // lasts as long as this process
 	built   programs.Folder // holds the programs that the tests run
+
+	withoutVideo bool
 )
 
 // Main runs a package's tests. Call it from TestMain.
@@ -51,8 +54,19 @@ func Main(m *testing.M) {
 	m.Run()
 }
 
-// Parallel runs the test beside others of its package.
-func Parallel(t *testing.T) { t.Parallel() }
+// MainWithoutVideo is Main for a package that has only stand-in titles. Its nodes find neither wick-encoder nor ffmpeg.
+// Each would test them at every start, and take no work meanwhile: half a second of CPU, in the middle of a fault.
+func MainWithoutVideo(m *testing.M) {
+	withoutVideo = true
+	Main(m)
+}
+
+// Parallel runs the test beside others of its package, unless it runs on simulated time.
+func Parallel(t *testing.T) {
+	if !simulated() {
+		t.Parallel()
+	}
+}
 
 // Root is the repository's top folder.
 func Root() string { return programs.Root() }
@@ -74,31 +88,66 @@ var build = sync.OnceValues(func() (string, error) {
 // RacingBinary builds wick under the race detector, and gives its path. A race fails the cluster's test.
 func RacingBinary(t testing.TB) string {
 	t.Helper()
+	need.FullRun(t, "it runs real processes")
 	binary, err := built.Racing()
 	require.NoError(t, err)
-	return binary
+	return forPackage(t, binary)
+}
+
+// aloneFolder has a link to wick with no wick-encoder beside it.
+const aloneFolder = "alone"
+
+func forPackage(t testing.TB, binary string) string {
+	t.Helper()
+	if !withoutVideo {
+		return binary
+	}
+	link := filepath.Join(filepath.Dir(binary), aloneFolder, filepath.Base(binary))
+	require.NoError(t, os.MkdirAll(filepath.Dir(link), 0o755))
+	if err := os.Link(binary, link); !errors.Is(err, fs.ErrExist) {
+		require.NoError(t, err)
+	}
+	return link
+}
+
+// envOf keeps a wick that is alone from finding encoders on PATH.
+func envOf(program string) []string {
+	if filepath.Base(filepath.Dir(program)) != aloneFolder {
+		return nil
+	}
+	return []string{"PATH=" + filepath.Dir(program)}
 }
 
 // Encoder builds wick-encoder, once, beside wick, and gives its path.
 func Encoder(t testing.TB) string {
 	t.Helper()
+	requireReal(t, "real video")
+	require.False(t, withoutVideo, "real video needs rig.Main")
 	if !videotest.HasLibraries() {
 		need.Missing(t, "the libraries of deploy/install-encoder.sh")
 	}
 	return filepath.Join(filepath.Dir(Binary(t)), "wick-encoder")
 }
 
-// Binary builds wick, once, and gives its path.
+// Binary builds wick, once, and gives its path. On simulated time it builds nothing, and only Command can run the path.
 func Binary(t testing.TB) string {
 	t.Helper()
+	if simulated() {
+		return bubble.Program
+	}
+	need.FullRun(t, "it runs real processes")
 	require.NotEmpty(t, built, "TestMain must call rig.Main")
 	binary, err := build()
 	require.NoError(t, err)
-	return binary
+	return forPackage(t, binary)
 }
 
 // Command is a process that ends with the test process, even if that is killed.
-func Command(program string, args ...string) *exec.Cmd { return harness.Command(program, args...) }
+func Command(program string, args ...string) *harness.Cmd {
+	cmd := harness.Command(program, args...)
+	cmd.Env = append(cmd.Env, envOf(program)...)
+	return cmd
+}
 
 // Run runs a program that must succeed, and returns its standard output and standard error.
 func Run(t testing.TB, program string, args ...string) (stdout, stderr string) {
@@ -133,7 +182,8 @@ func Await(t testing.TB, what string, holds func() bool) {
 // the port of a node that is down. A listener on a block's first port reserves it among processes.
 const firstBlock, lastBlock, blockSize = 26000, 32600, 100
 
-// Ports reserves 99 consecutive ports until the test ends, and gives the first.
+// Ports reserves 99 consecutive ports until the test ends, and gives the first. They are the kernel's even on
+// simulated time, so that a client which misses the simulated network reaches no other test's cluster.
 func Ports(t testing.TB) int {
 	t.Helper()
 	for block := firstBlock; block <= lastBlock; block += blockSize {

@@ -3,9 +3,11 @@
 package rig
 
 import (
+	"bytes"
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -42,7 +44,7 @@ func (c *Cluster) Named(key media.Key) media.Key {
 	patient.Patience = Patience
 	title, err := patient.Title(c.t.Context(), string(key.Title))
 	require.NoError(c.t, err)
-	at := slices.IndexFunc(title.Tracks, func(track api.Track) bool { return track.Rendition == key.Rendition.String() })
+	at := slices.IndexFunc(title.Tracks, func(track api.Track) bool { return track.Rendition == key.Rendition.Quick().String() })
 	require.GreaterOrEqual(c.t, at, 0, "the track of %s", key)
 	key.Title = media.TitleID(title.Tracks[at].ID)
 	return key
@@ -101,7 +103,11 @@ func (c *Cluster) Save(count int, through ...*Node) Saved {
 		keys[i].Rendition = media.R360
 	}
 	for i, reply := range BeginAll(keys, through...) {
-		saved[keys[i]] = (<-reply).Whole(c.t)
+		first := <-reply
+		saved[keys[i]] = first.Whole(c.t)
+		if first.Header.Get("X-Wick-Saved") == "no" { // its commit was late
+			require.Equal(c.t, "2", first.Header.Get("X-Wick-Copies"), "the copies of a start that is unsaved: %s", keys[i])
+		}
 	}
 	return saved
 }
@@ -120,11 +126,39 @@ func (s Saved) ServedBy(nodes ...*Node) {
 	}
 }
 
+// RemadeBy is ServedBy for real video that has lost its copies. Whether that is encoded again within 3 s depends on the
+// machine, so a start may be refused as late, if that is prompt and has a hint. Any other refusal fails.
+func (s Saved) RemadeBy(nodes ...*Node) {
+	keys := s.Keys()
+	for _, n := range nodes {
+		t := n.cluster.t
+		t.Helper()
+		for i, first := range BeginAll(keys, n) {
+			reply := <-first
+			Await(t, keys[i].String()+" is made again", func() bool {
+				isLate := bytes.Contains(reply.Body, []byte("not ready in time"))
+				if isLate {
+					reply.Refused(t)
+					reply = n.Segment(keys[i])
+				}
+				return !isLate
+			})
+			require.Equal(t, s[keys[i]], reply.Whole(t), "%s from %s", keys[i], n)
+		}
+	}
+}
+
 // AwaitRepair waits until each segment has two good copies on its recorded holders, as n sees them.
 func (s Saved) AwaitRepair(n *Node) {
 	n.cluster.t.Helper()
 	for key := range s {
-		Await(n.cluster.t, key.String()+" has two good copies", func() bool { return n.GoodCopies(key) >= 2 })
+		Await(n.cluster.t, key.String()+" has two good copies", func() bool {
+			repaired := n.GoodCopies(key) >= 2
+			if !repaired {
+				time.Sleep(250 * time.Millisecond) // since each look lists whole disks
+			}
+			return repaired
+		})
 	}
 }
 

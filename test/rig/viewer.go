@@ -21,6 +21,7 @@ import (
 
 	"github.com/wick-cluster/wick/internal/media"
 	"github.com/wick-cluster/wick/internal/operate/api"
+	"github.com/wick-cluster/wick/internal/tcp"
 )
 
 // The promised times.
@@ -29,7 +30,9 @@ const (
 	WarmLimit = time.Second
 )
 
-var client = &http.Client{Timeout: Patience, Transport: &http.Transport{MaxIdleConnsPerHost: 64, TLSClientConfig: TrustFront()}}
+var client = &http.Client{Timeout: Patience, Transport: &http.Transport{
+	DialContext: tcp.Dialer(&net.Dialer{}), MaxIdleConnsPerHost: 64, TLSClientConfig: TrustFront(),
+}}
 
 // Reply is the outcome of one request.
 type Reply struct {
@@ -102,7 +105,7 @@ func (n *Node) Prepare(path string, replies chan<- Reply) (send func()) {
 	require.NoError(t, err)
 	var text bytes.Buffer
 	require.NoError(t, request.Write(&text))
-	conn, err := net.Dial("tcp", request.URL.Host)
+	conn, err := tcp.Default.Dial(t.Context(), &net.Dialer{}, request.URL.Host)
 	require.NoError(t, err)
 	require.NoError(t, conn.SetDeadline(time.Now().Add(Patience)))
 	go func() {
@@ -147,11 +150,43 @@ func (n *Node) Record(key media.Key) api.Segment {
 	return record
 }
 
-// Whole requires a whole segment that matches its ETag, and gives its SHA-256 in hex.
+// Whole requires a whole segment that matches its ETag and is saved, and gives its SHA-256 in hex. On a machine that stalls,
+// the reply may have come before its commit. Whole then waits until the same URL gives the same bytes, saved.
 func (r Reply) Whole(t testing.TB) string {
+	t.Helper()
+	if r.Header.Get("X-Wick-Saved") == "" {
+		return r.matchingETag(t)
+	}
+	digest := r.Unsaved(t)
+	require.NotEqual(t, "disks-full", r.Header.Get("X-Wick-Unsaved"), r.URL)
+	Await(t, r.URL+" is saved", func() bool {
+		r = Get(t.Context(), r.URL)
+		return r.Status != http.StatusServiceUnavailable && r.Header.Get("X-Wick-Saved") == ""
+	})
+	stopped, takenDown := r.Status == 0, r.Status == http.StatusNotFound || r.Status == http.StatusGone
+	if !stopped && !takenDown { // by the test, since the first request
+		require.Equal(t, digest, r.matchingETag(t), "%s, once it is saved", r.URL)
+	}
+	return digest
+}
+
+// Unsaved requires a whole segment that is marked as unsaved, for a cause that allows it. It gives its SHA-256 in hex.
+func (r Reply) Unsaved(t testing.TB) string {
+	t.Helper()
+	digest := r.matchingETag(t)
+	require.Equal(t, "no", r.Header.Get("X-Wick-Saved"), r.URL)
+	require.Contains(t, r.Header.Get("Cache-Control"), "no-store", r.URL)
+	require.Regexp(t, `^(disks-full|commit-late=\d{4,})$`, r.Header.Get("X-Wick-Unsaved"), r.URL) // a second at least
+	return digest
+}
+
+func (r Reply) matchingETag(t testing.TB) string {
 	t.Helper()
 	require.NoError(t, r.Err, r.URL)
 	require.Equal(t, http.StatusOK, r.Status, "%s after %v: %.200s", r.URL, r.Took, r.Body)
+	if r.slowest > ColdLimit/2 {
+		t.Logf("near its deadline: %s took %v (%s)", r.URL, r.slowest.Round(time.Millisecond), r.Header.Get("Server-Timing"))
+	}
 	digest := r.Digest.String()
 	require.Equal(t, fmt.Sprintf("%q", digest), r.Header.Get("ETag"), r.URL)
 	require.Equal(t, strconv.Itoa(r.Size), r.Header.Get("Content-Length"), r.URL)

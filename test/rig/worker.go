@@ -39,7 +39,11 @@ func (c *Cluster) StartWorker(token string, by *Node, flags ...string) *Worker {
 func (c *Cluster) StartWorkerOf(program, token string, by *Node, flags ...string) *Worker {
 	c.t.Helper()
 	cmd := Command(program, append([]string{"work", "--join", by.URL}, flags...)...)
-	cmd.Env = append(cmd.Env, "WICK_TOKEN="+token)
+	if simulated() { // which has no environment
+		cmd.Args = append(cmd.Args, "--token", token)
+	} else {
+		cmd.Env = append(cmd.Env, "WICK_TOKEN="+token)
+	}
 	w := &Worker{cluster: c, logPath: filepath.Join(c.t.TempDir(), "worker.log")}
 	var err error
 	w.Process, err = harness.Start(cmd, w.logPath)

@@ -24,7 +24,7 @@ import (
 	"github.com/wick-cluster/wick/test/rig"
 )
 
-func TestMain(m *testing.M) { rig.Main(m) }
+func TestMain(m *testing.M) { rig.MainWithoutVideo(m) }
 
 // few viewers, at the lowest rendition, add what these small disks can take for the length of a test.
 var few = []string{"--viewers", "10", "--mix", "1,0,0,0"}
@@ -113,7 +113,8 @@ func TestALaptopsDiskCountsOnceAndStaysItsUsers(t *testing.T) {
 			return math.Abs(math.Log2(n.Metric("wick_cluster_room_seconds")*pace/float64(disk.Free()))) > 1
 		})
 	})
-	require.Contains(t, c.Wick("status"), "the disks are full in")
+	require.Contains(t, c.Wick("status"), "for new copies, which lasts")
+	require.True(t, status(t, c.Nodes[0]).Room.Burst, "so it is a warning only in its last hour")
 }
 
 func TestOneMoreMachineIsEnoughForAFullCluster(t *testing.T) {
@@ -121,14 +122,10 @@ func TestOneMoreMachineIsEnoughForAFullCluster(t *testing.T) {
 	c := rig.Up(t, rig.Options{})
 	disks := c.MountDisksOf("1G")
 	saved := rig.Saved{}
-	for keys := range slices.Chunk(c.NewTitles(120), 20) {
-		for i, answer := range rig.BeginAll(keys, c.Nodes...) {
-			reply := <-answer
-			if reply.Status != http.StatusOK { // so many starts take the slots nearly all of their deadline
-				reply.Refused(t)
-				reply = c.Nodes[i%len(c.Nodes)].Segment(keys[i])
-			}
-			saved[keys[i]] = reply.Whole(t)
+	const fitAtOnce = 6 // a start takes 8 of the 48 slots, so none waits, and none may be refused
+	for keys := range slices.Chunk(c.NewTitles(120), fitAtOnce) {
+		for i, reply := range rig.BeginAll(keys, c.Nodes...) {
+			saved[keys[i]] = (<-reply).Whole(t)
 		}
 	}
 	unsaved := c.NewTitle()

@@ -3,7 +3,6 @@
 package room_test
 
 import (
-	"net/http"
 	"slices"
 	"strings"
 	"testing"
@@ -30,10 +29,8 @@ func TestViewersPlayOnWhileEveryDiskIsFull(t *testing.T) {
 	for i, get := range []func(string) rig.Reply{front.Get, c.Nodes[1].Get, c.Nodes[2].Get} {
 		next := key.At(key.Index + uint32(i))
 		reply := get(rig.Path(next))
-		require.Equal(t, http.StatusOK, reply.Status, "%s", reply.Body)
-		require.Equal(t, "no", reply.Header.Get("X-Wick-Saved"))
+		got[next] = reply.Unsaved(t)
 		require.False(t, c.Nodes[0].Record(next).Saved)
-		got[next] = reply.Digest.String()
 	}
 
 	free()

@@ -12,24 +12,28 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/test/programs"
 )
 
 // build compiles each package's tests, and the programs that they run.
 func build(packages []*goPackage, folder programs.Folder) error {
-	var drivers, units []*goPackage
+	var plain, racing []*goPackage
 	for _, p := range packages {
-		if p.drivesFromOutside() {
-			drivers = append(drivers, p)
+		if p.race {
+			racing = append(racing, p)
 		} else {
-			units = append(units, p)
+			plain = append(plain, p)
 		}
 	}
 	var builds errgroup.Group
-	builds.Go(func() error { return buildTests(units, filepath.Join(string(folder), "units"), true) })
-	builds.Go(func() error { return buildTests(drivers, filepath.Join(string(folder), "drivers"), false) })
-	if slices.ContainsFunc(drivers, usesRig) {
-		builds.Go(func() error { return buildReleases(folder) })
+	builds.Go(func() error { return buildTests(racing, filepath.Join(string(folder), "racing-tests"), true) })
+	builds.Go(func() error { return buildTests(plain, filepath.Join(string(folder), "tests"), false) })
+	if slices.ContainsFunc(plain, usesRig) {
+		// Tests run these as programs. The data of every release is recorded.
+		for _, release := range []member.Version{member.Version1, member.Version4, member.Previous} {
+			builds.Go(func() error { return failureOf(folder.Commit(programs.Releases[release])) })
+		}
 		builds.Go(func() error { return failureOf(folder.Current()) })
 		builds.Go(func() error { return failureOf(folder.Racing()) })
 	}
@@ -46,18 +50,6 @@ func failureOf(_ string, err error) error {
 
 func usesRig(p *goPackage) bool {
 	return slices.Contains(slices.Concat(p.TestImports, p.XTestImports), module+"test/rig")
-}
-
-// buildReleases builds one release first, so that the others find the modules they share in the cache.
-func buildReleases(folder programs.Folder) error {
-	if err := failureOf(folder.Commit(programs.Releases[1])); err != nil {
-		return err
-	}
-	var builds errgroup.Group
-	for _, commit := range programs.Releases {
-		builds.Go(func() error { return failureOf(folder.Commit(commit)) })
-	}
-	return builds.Wait()
 }
 
 // buildTests sets each package's binary. "go test -c" names a binary after the last word of its

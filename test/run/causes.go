@@ -14,6 +14,7 @@ var (
 	assertion = regexp.MustCompile(`(?s)Error Trace:(.*?)\n\s*Error: (.*?)\n\s*Test: +\t([^\n]*)(?:\n\s*Messages: ([^\n]*))?`)
 	place     = regexp.MustCompile(`\w+\.go:\d+`)
 	crash     = regexp.MustCompile(`(?m)^(?:panic: |fatal error: |WARNING: DATA RACE).*(?:\n.*){0,3}`)
+	thrown    = regexp.MustCompile(`(?m)(?:\b\w*Error: |\[cause\]: |waiting for locator).+`) // by a browser's script
 	logLine   = regexp.MustCompile(`(?m)^ +\w+\.go:\d+: .+`)
 )
 
@@ -31,6 +32,9 @@ func causes(output string) (lines []string) {
 		}
 	}
 	rest := crash.FindAllString(output, -1)
+	if strings.Contains(output, "Node.js v") {
+		rest = append(rest, slices.DeleteFunc(thrown.FindAllString(output, 6), func(line string) bool { return strings.Contains(line, "\t") })...)
+	}
 	if len(lines)+len(rest) == 0 {
 		const mostLogs = 5
 		rest = logLine.FindAllString(output, -1)

@@ -75,6 +75,34 @@ func (m *machine) conditionsSince(before coreTimes, cores []int, ownCPU time.Dur
 	}
 }
 
+// watchTheft gives a function for the share of the wanted CPU time that was stolen since its last call.
+func (m *machine) watchTheft() func(isIdle bool) float64 {
+	last := m.sample(m.cores)
+	return func(isIdle bool) float64 {
+		if isIdle { // nothing can be stolen from a machine that wants nothing
+			spin(len(m.cores)/4, 200*time.Millisecond)
+		}
+		before := last
+		last = m.sample(m.cores)
+		stolen := last.stolen - before.stolen
+		return stolen / max(1, stolen+last.busy-before.busy)
+	}
+}
+
+func spin(threads int, length time.Duration) {
+	var spinning sync.WaitGroup
+	for range threads {
+		spinning.Go(func() { spinUntil(time.Now().Add(length)) })
+	}
+	spinning.Wait()
+}
+
+func spinUntil(end time.Time) {
+	for isEarly := true; isEarly; {
+		isEarly = time.Now().Before(end)
+	}
+}
+
 // pauseWatch sleeps again and again, and notes each time that it woke late.
 type pauseWatch struct {
 	mu     sync.Mutex

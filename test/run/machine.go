@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"runtime"
 	"strconv"
 	"strings"
@@ -15,6 +16,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/wick-cluster/wick/internal/encode/videotest"
 	"github.com/wick-cluster/wick/internal/need"
 	"github.com/wick-cluster/wick/test/programs"
 )
@@ -55,7 +57,8 @@ func (m *machine) execute(ctx context.Context, j job, cores []int, built program
 	cmd := exec.CommandContext(ctx, j.pkg.binary, "-test.v", "-test.paniconexit0", "-test.timeout", limit.String(),
 		"-test.parallel", strconv.Itoa(j.atOnce), "-test.run", "^("+strings.Join(j.tests, "|")+")$")
 	cmd.Dir = j.pkg.Dir
-	cmd.Env = append(cmd.Environ(), programs.FolderVariable+"="+string(built), need.MachineCores+"="+strconv.Itoa(len(m.cores)))
+	cmd.Env = append(cmd.Environ(), programs.FolderVariable+"="+string(built), need.MachineCores+"="+strconv.Itoa(len(m.cores)),
+		videotest.CacheVariable+"="+filepath.Join(string(built), "clips"))
 	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	cmd.WaitDelay = time.Minute // for a child that outlives the job and holds its output open
 

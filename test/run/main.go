@@ -32,6 +32,10 @@ var (
 	changed = flag.String("changed", "", "run only the tests that the changes since this git revision can affect")
 	count   = flag.Int("count", 1, "run each job so many times")
 	logs    = flag.String("logs", "", "keep each job's whole output in this folder")
+	compile = flag.Bool("build", false, "only build the tests")
+	keep    = flag.String("folder", "", "build in this existing folder, by its absolute path, and keep it for the next run of the same code")
+	steal   = flag.Float64("steal", 0, "withhold this share of each core from the jobs, as a busy host does; needs root")
+	within  = flag.Duration("within", 55*time.Minute, "let a run take up to so long, to spare its tests a busy host")
 	record  = flag.Bool("record", false, "write the times of the jobs that passed to reservations.txt")
 )
 
@@ -72,13 +76,20 @@ func run(patterns []string) error {
 		return nil
 	}
 
-	folder, err := os.MkdirTemp("", "wick-run-")
+	folder := *keep
+	if folder == "" {
+		folder, err = os.MkdirTemp("", "wick-run-")
+		if err != nil {
+			return err
+		}
+		defer os.RemoveAll(folder)
+	}
+	fmt.Printf("Building the tests of %d packages.\n", len(packages))
+	packages, err = chooseDetector(packages)
 	if err != nil {
 		return err
 	}
-	defer os.RemoveAll(folder)
-	fmt.Printf("Building the tests of %d packages.\n", len(packages))
-	if err := build(packages, programs.Folder(folder)); err != nil {
+	if err := build(packages, programs.Folder(folder)); err != nil || *compile {
 		return err
 	}
 	jobs, err := listJobs(packages, names, table)
@@ -102,11 +113,19 @@ func run(patterns []string) error {
 		}
 	}
 	fmt.Printf("Built in %.0f s. Running %d jobs on %d cores.\n", time.Since(began).Seconds(), len(runnable), len(host.cores))
-	schedule(ctx, runnable, host.cores, func(j job, cores []int) {
+	if *steal > 0 {
+		if err := imitateTheft(host.cores, min(*steal, 0.9)); err != nil {
+			return err
+		}
+	}
+	held := schedule(ctx, runnable, host.cores, began.Add(*within), host.watchTheft(), func(j job, cores []int) {
 		summary.add(host.execute(ctx, j, cores, programs.Folder(folder)))
 	})
 	if ctx.Err() != nil {
 		return errors.New("interrupted")
+	}
+	if held > 0 {
+		fmt.Printf("Jobs waited %v for a host that withheld its cores.\n", held)
 	}
 	if *record {
 		ranAll := len(patterns) == 0 && *only == "" && *changed == ""

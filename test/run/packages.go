@@ -22,9 +22,12 @@ type goPackage struct {
 	ImportPath                string
 	Dir                       string
 	Imports                   []string
+	GoFiles, CgoFiles         []string
 	TestImports, XTestImports []string
 	TestGoFiles, XTestGoFiles []string
 
+	race   bool                   // its tests are built with the race detector
+	keeps  func(test string) bool // which of them this build runs, if not all
 	binary string
 }
 
@@ -33,7 +36,9 @@ func (p *goPackage) name() string { return strings.TrimPrefix(p.ImportPath, modu
 
 // drivesFromOutside reports whether the package's tests drive clusters or simulations. Each is a job of
 // its own, and runs without the race detector, which would slow the crowd and the proxy but watch no node.
-func (p *goPackage) drivesFromOutside() bool { return strings.HasPrefix(p.name(), "test/") }
+func (p *goPackage) drivesFromOutside() bool {
+	return !strings.HasPrefix(p.name(), "internal/") && !strings.HasPrefix(p.name(), "cmd/")
+}
 
 // tags is the flag that includes every test which this machine can build.
 func tags() string {

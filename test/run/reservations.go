@@ -75,7 +75,7 @@ func (t reservations) keepOnly(jobs []job) {
 func (t reservations) save(results []result) error {
 	for _, r := range results {
 		reserved := t.of(r.job.name)
-		if r.failure == "" && r.job.whole && r.job.cores() == reserved.cores() {
+		if r.failure == "" && r.job.whole && r.job.cores() >= reserved.cores() {
 			reserved.seconds = int(math.Ceil(r.took.Seconds()))
 			t[r.job.name] = reserved
 		}

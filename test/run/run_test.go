@@ -27,7 +27,7 @@ func TestNoTwoJobsShareACoreAndLongOnesStartFirst(t *testing.T) {
 		holders := map[int]string{}
 		starts := map[string]time.Duration{}
 		began := time.Now()
-		schedule(t.Context(), jobs, []int{2, 3, 4, 5, 8, 9, 10, 11}, func(j job, cores []int) {
+		schedule(t.Context(), jobs, []int{2, 3, 4, 5, 8, 9, 10, 11}, began, func(bool) float64 { return 0 }, func(j job, cores []int) {
 			mu.Lock()
 			starts[j.name] = time.Since(began)
 			assert.Len(t, cores, j.cores())
@@ -46,6 +46,35 @@ func TestNoTwoJobsShareACoreAndLongOnesStartFirst(t *testing.T) {
 		assert.Len(t, starts, len(jobs))
 		assert.Zero(t, starts["long"])
 	})
+}
+
+func TestJobsWithDeadlinesWaitForACalmHostWhileThereIsTime(t *testing.T) {
+	jobs := []job{
+		{name: "tight", runsClusters: true, reservation: reservation{16, 1, 10}},
+		{name: "timed", runsClusters: true, reservation: reservation{4, 8, 100}},
+		{name: "simulated", runsClusters: true, reservation: reservation{1, 1, 5}},
+		{name: "unit", reservation: reservation{32, 1, 30}},
+	}
+	// play gives the second in which each job starts.
+	play := func(busyFor, within time.Duration) map[string]float64 {
+		starts := map[string]float64{}
+		synctest.Test(t, func(t *testing.T) {
+			began := time.Now()
+			stolen := func(bool) float64 { return map[bool]float64{true: 0.3}[time.Since(began) < busyFor] }
+			var mu sync.Mutex
+			schedule(t.Context(), jobs, make([]int, 32), began.Add(within), stolen, func(j job, _ []int) {
+				mu.Lock()
+				starts[j.name] = time.Since(began).Seconds()
+				mu.Unlock()
+				time.Sleep(time.Duration(j.seconds) * time.Second)
+			})
+		})
+		return starts
+	}
+	assert.Equal(t, map[string]float64{"unit": 0, "simulated": 30, "timed": 35, "tight": 135}, play(0, time.Hour))
+	assert.Equal(t, map[string]float64{"unit": 0, "simulated": 30, "timed": 201, "tight": 301}, play(200*time.Second, time.Hour))
+	assert.Equal(t, map[string]float64{"unit": 0, "simulated": 30, "timed": 155, "tight": 490}, play(time.Hour, 500*time.Second))
+	assert.Equal(t, map[string]float64{"unit": 0, "simulated": 30, "timed": 35, "tight": 255}, play(time.Hour, 0))
 }
 
 func TestASmallMachineRunsFewerSubtestsAtOnceButNeverOnFewerCoresEach(t *testing.T) {
@@ -121,7 +150,7 @@ func TestAChangeAffectsItsImportersAndTheTestsThatRunItsProgram(t *testing.T) {
 	assert.Equal(t, []string{"ledger", "wick", "programs", "rig", "faults"}, affected("internal/ledger/apply.go"))
 	assert.Equal(t, []string{"ledger"}, affected("internal/ledger/apply_test.go"))
 	assert.Equal(t, []string{"faults"}, affected("test/faults/testdata/film.csv"))
-	assert.Empty(t, affected("docs/testing.md"))
+	assert.Empty(t, affected("docs/design/testing.md"))
 	assert.Len(t, affected("go.mod"), len(packages))
 }
 
@@ -134,4 +163,5 @@ func TestEachFailedAssertionTakesOneLine(t *testing.T) {
 	assert.Equal(t, []string{"old rig.go:120 a_test.go:7: Should be true gave up", "a_test.go:9: Not equal: expected: 1", "panic: oops"},
 		causes(failed+failed+logged+other+"panic: oops\n"))
 	assert.Equal(t, []string{"a_test.go:11: got 2"}, causes(logged))
+	assert.Equal(t, []string{"a_test.go:9: Not equal: expected: 1", "Error: hls.js gave up"}, causes(other+"  \tError: hls.js gave up\n  \tNode.js v20\n"))
 }

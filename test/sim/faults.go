@@ -21,8 +21,12 @@ var faults = []fault{
 
 // drawOneFault sets up a cluster with room to spare and one fault, which no start may feel for long.
 func (w *world) drawOneFault() {
+	nodes := 3 + w.random.IntN(5)
+	if w.shared { // each of two shares must have room to spare
+		nodes, w.twoShares = nodes+5, true
+	}
 	w.found(setup{
-		slots: slices.Repeat([]int{8}, 3+w.random.IntN(5)), titles: 6, segments: 30,
+		slots: slices.Repeat([]int{8}, nodes), titles: 6, segments: 30,
 		policy: queue.DefaultPolicy(), prewarm: w.chance(0.2),
 	})
 	w.log.stubborn = pick(w, 0, 3*time.Second)
@@ -58,6 +62,8 @@ func (w *world) drawManyFaults() {
 			n := pick(w, w.nodes...)
 			if w.chance(0.4) {
 				n = w.log.leader.node
+			} else if deputies := w.queues(); w.shared && len(deputies) > 0 && w.chance(0.5) {
+				n = pick(w, deputies...).node
 			}
 			return kind(w, n, length)
 		})

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
+	"github.com/wick-cluster/wick/internal/cluster/share"
 	"github.com/wick-cluster/wick/internal/ledger"
 )
 
@@ -68,9 +69,10 @@ func (w *world) elect() {
 			w.stats.Elections++
 			w.note(p.id, "wins term %d", w.log.term)
 			first := w.commit(ledger.Command{})
+			w.referee.elected(w.log.term, first)
 			p.learn(w.log.term, p.id, first)
 			w.replicate()
-			p.lead(w.log.term)
+			p.scheduler.Lead(w.log.term, w.drawSharing())
 			return
 		}
 	}
@@ -99,10 +101,15 @@ func (p *process) learn(term member.Epoch, leader member.ID, committed member.Lo
 	w := p.world
 	if term > p.term {
 		p.term, p.leader = term, leader
-		if r := p.coordinator; r != nil && r.epoch < term {
-			p.After(w.between(0, w.log.stubborn), r.end)
+		if o := p.scheduler.Office; o != nil && o.Epoch < term {
+			p.After(w.between(0, w.log.stubborn), func() { p.scheduler.StepDown(o.Epoch) })
 		}
 	}
+	defer func(before *share.Table) { // a deputy may be as slow to stop as a coordinator
+		if p.Shares() != before {
+			p.After(w.between(0, pick(w, time.Millisecond, time.Millisecond, w.log.stubborn/10)), p.scheduler.Follow)
+		}
+	}(p.Shares())
 	if p.ledger.Applied() == 0 && w.chance(0.5) {
 		_, snapshot, err := w.referee.ledger.Snapshot()
 		w.must(err)
@@ -124,12 +131,21 @@ func (p *process) learn(term member.Epoch, leader member.ID, committed member.Lo
 // propose offers a command to whoever leads when it arrives, whatever the proposer believes. It may
 // be committed after its proposer has died. done gets nil if the outcome is unknown.
 func (p *process) propose(c ledger.Command, done func(*ledger.Result)) {
+	p.proposeFor(c, func(*ledger.Result) bool { return true }, done)
+}
+
+// proposeFor is propose for a deputy, which has the leader's answer before its own ledger does, unless it needs that.
+func (p *process) proposeFor(c ledger.Command, needsLedger func(*ledger.Result) bool, done func(*ledger.Result)) {
 	w := p.world
 	delay, _ := w.transit()
 	w.In(delay+w.between(time.Millisecond, 8*time.Millisecond), func() {
 		if w.hasMajority(w.log.leader) && w.network.linked(p.id, w.log.leader.id) && !w.chance(w.network.loss) {
 			index := w.commit(c)
 			w.replicate()
+			if result := w.referee.lastResult; c.Authority != nil && !needsLedger(result) {
+				p.After(0, func() { done(result) })
+				return
+			}
 			if p.ledger.Applied() > 0 && !w.chance(w.network.loss) {
 				p.awaiting[index] = done
 				return

@@ -39,9 +39,9 @@ type process struct {
 	pausedUntil time.Duration
 
 	replica
-	worker      worker
-	origin      *model.Origin
-	coordinator *coordinator
+	worker    worker
+	origin    *model.Origin
+	scheduler *model.Scheduler
 }
 
 func (w *world) start(n *node) {
@@ -49,8 +49,9 @@ func (w *world) start(n *node) {
 	p := &process{node: n, world: w, boot: n.boots, clockRead: w.Now}
 	p.clock = time.Unix(1_700_000_000, 0).Add(w.between(-time.Hour, time.Hour))
 	p.replica = replica{ledger: ledger.OpenMemory(), awaiting: map[member.LogIndex]func(*ledger.Result){}}
-	p.worker = worker{Worker: model.NewWorker(p, n.slots), watch: newGateWatch()}
+	p.worker = worker{Worker: model.NewWorker(p, n.id, n.slots), watch: newGateWatch()}
 	p.origin = model.NewOrigin(p, p.ledger)
+	p.scheduler = model.NewScheduler(p, n.id, p.boot)
 	n.process = p
 	w.note(n.id, "starts boot %d", p.boot)
 	p.every(wire.ReportEvery, p.tickWorker)
@@ -84,6 +85,9 @@ func (p *process) Time() time.Time {
 
 // do runs f in the process. What piles up during a pause runs in any order after it.
 func (p *process) do(f func()) {
+	if p.world.beforeStep != nil && p.running() {
+		p.world.beforeStep(p)
+	}
 	switch w := p.world; {
 	case !p.alive():
 	case p.pausedUntil > w.Now:

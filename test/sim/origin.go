@@ -15,7 +15,7 @@ func (p *process) request(v *viewer) {
 	w := p.world
 	r := demand.Request{Title: v.title, Key: v.key, Arrived: p.Time()}
 	r.Hint.Startup = v.starting && w.chance(0.3) // as a player with CMCD says
-	if w.large {
+	if w.hasTickets {
 		r.Viewer, r.Admitted = wire.ViewerID(1+slices.Index(w.viewers, v)), r.Arrived.Add(v.zapped-w.Now)
 	}
 	reply, err := p.origin.Request(r, p.wake(v, r))
@@ -61,7 +61,7 @@ func (p *process) hear(m wire.Answers) {
 			p.world.referee.told(p, a.Key, a.Record)
 		}
 	}
-	p.origin.Table.Hear(p.Time(), &m)
+	p.origin.Tables().Hear(p.Time(), &m)
 }
 
 // watchAfterCalm is how long viewers go on asking once the faults have stopped.
@@ -140,7 +140,7 @@ func (v *viewer) await(ask int) {
 func (v *viewer) abandon() {
 	v.world.note(v.origin.id, "loses the viewer of %v", v.key)
 	v.world.stats.Abandoned++
-	v.origin.origin.Table.Leave(v.waiter)
+	v.origin.origin.Leave(v.waiter)
 	v.zap()
 	v.want()
 }

@@ -10,10 +10,14 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/wick-cluster/wick/internal/need"
 )
 
-// plantedBugs are edits to the source. They reach the compiler through an overlay, so no file changes.
-var plantedBugs = []struct{ name, file, from, to string }{
+// A bug is an edit to the source. It reaches the compiler through an overlay, so no file changes.
+type bug struct{ name, file, from, to string }
+
+var plantedBugs = []bug{
 	{"the ledger ignores the epoch", "ledger/apply.go", "if c.Epoch != t.term {", "if false {"},
 	{"a record after one copy", "ledger/apply.go", "const minCopies = 2", "const minCopies = 1"},
 	{"one node counts as two", "ledger/apply.go", " && !slices.Contains(holders, r.Node)", ""},
@@ -23,10 +27,10 @@ var plantedBugs = []struct{ name, file, from, to string }{
 	{"a sweep does not wait for its void", "storage/copies/custody.go", " && voided >= k.voiding", ""},
 	{"a new receipt does not pardon its copy", "storage/copies/custody.go", "delete(k.condemned, c)", ""},
 	{"a voided receipt counts", "ledger/apply.go", " || current.voided >= r.Until", ""},
-	{"a move miscounts holders", "ledger/apply.go", "*t.count(n)--", "_ = n"},
+	{"a move miscounts holders", "ledger/apply.go", "t.countHolders(key.Rendition, r.Holders, -1)", ""},
 
-	{"a worker obeys any epoch", "dispatch/gate/gate.go", "if orders.Epoch < g.epoch {", "if false {"},
-	{"a worker claims under the newest epoch", "dispatch/gate/lease.go", "= now, l.epoch", "= now, g.epoch"},
+	{"a worker obeys any epoch", "dispatch/gate/gate.go", "!g.fence.Admit(by) || ", ""},
+	{"a worker claims under the newest epoch", "dispatch/gate/lease.go", "= now, l.by.Epoch", "= now, g.fence.Epoch()"},
 	{"a claim is sent only once", "dispatch/gate/gate.go", "l.result != nil && now.Sub(l.claimed) >= reclaimAfter", "false"},
 	{"a lost half is awaited for ever", "dispatch/gate/gate.go", "l.makeAll()", ""},
 	{"a released lease keeps running", "dispatch/gate/gate.go", "g.cancel(&l.parts[i])", "_ = i"},
@@ -42,10 +46,34 @@ var plantedBugs = []struct{ name, file, from, to string }{
 	{"leases expire after 30 s", "dispatch/queue/policy.go", "1500 * time.Millisecond", "30 * time.Second"},
 }
 
+// bugsOfShares show only in a cluster that has several.
+var bugsOfShares = []bug{
+	{"the ledger takes an ended lease's claims", "ledger/shares.go", " || !l.Shares().Grants(*a)", ""},
+	{"the ledger takes a deposed coordinator's table", "ledger/shares.go", "next.Epoch == term && ", ""},
+	{"a coordinator's first lease never ends", "ledger/apply.go", "case !t.mayClaim(e):", "case false:"},
+	{"a worker's fence ignores the table", "dispatch/gate/share.go", "g.fence.Follow(table)", ""},
+	{"a fence ignores leases", "cluster/share/fence.go", " || a.Before(f.least[a.Share])", ""},
+	{"a fence keeps an epoch for each share", "cluster/share/fence.go", " || a.Epoch < f.epoch", ""},
+	{"a worker obeys any share", "dispatch/gate/gate.go", " || by.Share != g.share", ""},
+	{"a replaced deputy takes the new epoch", "dispatch/queue/share.go", " && table.Shares[q.authority.Share].Lease == q.authority.Lease", ""},
+	{"a queue passes on another's claims", "dispatch/queue/results.go", "r.GrantedBy() != q.authority.Lease", "false"},
+	{"a refused batch is never proposed again", "dispatch/queue/results.go", "b.state = refused", ""},
+	{"a lease passes to a deputy's next boot", "dispatch/sharing/seat.go", " && row.Boot == s.Boot", ""},
+	{"a lease is given twice", "dispatch/sharing/director.go", "p.Newest = p.Newest.Next()", ""},
+	{"a silent deputy keeps its share", "dispatch/sharing/director.go", " || !p.now.Before(p.deputies[n].due)", ""},
+	{"a wait stays with its old share", "serve/demand/shares.go", "t.handOver(key, ts.Of(key.Title))", "_ = key"},
+	{"a worker never arrives in its new share", "dispatch/gate/share.go", "g.gone = true", ""},
+}
+
 var firstCatch = regexp.MustCompile(`seed \d+: .*`)
 
-func TestPlantedBugsAreCaught(t *testing.T) {
-	for _, bug := range plantedBugs {
+func TestPlantedBugsAreCaught(t *testing.T) { plant(t, plantedBugs, "^TestSeeds$") }
+
+func TestPlantedBugsOfSharesAreCaught(t *testing.T) { plant(t, bugsOfShares, "^TestSharedSeeds$") }
+
+func plant(t *testing.T, bugs []bug, seeds string) {
+	need.FullRun(t, "it compiles the simulation once for each bug")
+	for _, bug := range bugs {
 		t.Run(bug.name, func(t *testing.T) {
 			t.Parallel()
 			original, err := filepath.Abs(filepath.Join("..", "..", "internal", bug.file))
@@ -63,7 +91,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 
 			// On one core the seeds run in order, so the catch that is reported is the first.
 			output, _ := exec.CommandContext(t.Context(), "go", "test", "-overlay", overlay, "-vet=off",
-				"-run", "^TestSeeds$", "-cpu", "1", "-seeds", "3000", "-failures", "1").CombinedOutput()
+				"-run", seeds, "-cpu", "1", "-seeds", "3000", "-failures", "1").CombinedOutput()
 			catch := firstCatch.FindString(string(output))
 			require.NotEmpty(t, catch, "no seed caught it:\n%s", output)
 			t.Logf("%s: %s", bug.name, catch)

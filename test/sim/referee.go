@@ -20,7 +20,8 @@ const (
 	oneHash      = "one hash a segment"
 	twoCopies    = "two real copies behind each record"
 	wholeSegment = "a segment is its own parts, in order"
-	fenced       = "no stale epoch accepted"
+	fenced       = "no stale epoch or ended lease accepted"
+	oneQueue     = "one queue a lease"
 	withinSlots  = "slots never oversubscribed"
 	playbackWins = "no background part runs while a viewer's waits"
 	replicasSame = "replicas agree"
@@ -47,6 +48,8 @@ type referee struct {
 	ledger  *ledger.Ledger // applies each entry the moment that it commits
 	records map[media.Key]ledger.Record
 	boots   map[member.ID]member.Boot // the newest that the log has noted
+	leaseBook
+	lastResult *ledger.Result
 
 	slotless  map[media.Key]time.Duration // when each segment's encode last lacked a slot
 	suspended map[media.Key]time.Duration // when its present or last wait for a slot began
@@ -55,7 +58,7 @@ type referee struct {
 func newReferee(w *world) referee {
 	return referee{
 		world: w, ledger: ledger.OpenMemory(), records: map[media.Key]ledger.Record{}, boots: map[member.ID]member.Boot{},
-		suspended: map[media.Key]time.Duration{}, slotless: map[media.Key]time.Duration{},
+		leaseBook: newLeaseBook(), suspended: map[media.Key]time.Duration{}, slotless: map[media.Key]time.Duration{},
 	}
 }
 
@@ -64,12 +67,24 @@ func (r *referee) committed(index member.LogIndex, e entry, c *ledger.Command) {
 	applied, err := r.ledger.Apply(index, e.term, e.data)
 	w.must(err)
 	result := applied.(*ledger.Result)
+	r.lastResult = result
+	if result.Refused != "" {
+		w.note(member.None, "entry %d, term %d: refused", index, e.term)
+		w.stats.RefusedCommands++
+		return
+	}
+	if c.Shares != nil {
+		r.wrote(c.Shares, e.term, index)
+	}
 	for _, note := range c.Boots {
 		r.boots[note.Node] = max(r.boots[note.Node], r.ledger.Boot(note.Node))
 	}
 	for i, claim := range c.Claims {
 		w.note(member.None, "entry %d, term %d: claim of %v %.6v in epoch %d: %v", index, e.term, claim.Key, claim.Digest, claim.Epoch, result.Claims[i])
 		r.judgeClaim(&claim, e.term, result.Claims[i])
+		if result.Claims[i] == ledger.Accepted {
+			r.recorded(claim.Key, c, e.term)
+		}
 	}
 	for i, move := range c.Moves {
 		w.note(member.None, "entry %d, term %d: move of %v: %v", index, e.term, move.Key, result.Moves[i])
@@ -186,7 +201,9 @@ func (r *referee) waitedInLine(v *viewer) bool {
 	}
 	onlyEarlier := last < v.since && !v.leased && !r.isLeased(v.key) // an encode for an earlier viewer, which was given up
 	if !ran || onlyEarlier {                                         // it is still at the coordinator, which only busy workers excuse
-		return !slices.ContainsFunc(r.world.nodes, func(n *node) bool { return n.process != nil && len(n.process.worker.tasks) == 0 })
+		return !slices.ContainsFunc(r.world.nodes, func(n *node) bool {
+			return n.process != nil && len(n.process.worker.tasks) == 0 && r.worksOn(n, v.key)
+		})
 	}
 	return float64(last-v.since)*v.origin.clockRate > float64(wire.SlightHoldUp)
 }
@@ -226,8 +243,11 @@ const lastCall = demand.RefuseAfter - 3*demand.TickEvery
 // more than a slight hold-up on the coordinator's. The job's age then seems to fall short by that much.
 // Clocks excuse no start that nobody is encoding.
 func (r *referee) heldUpByClocks(v *viewer) bool {
-	leader, waited := r.world.log.leader, float64(r.world.Now-v.since)
-	if leader == nil || r.playsOn(v) || waited*v.origin.clockRate < float64(wire.AnswerWithin) {
+	table, leader, waited := r.last(), r.world.log.leader.node, float64(r.world.Now-v.since)
+	if table.Divided() {
+		leader = r.world.node(table.Shares[table.OfTitle(v.key.Title)].Deputy)
+	}
+	if r.playsOn(v) || waited*v.origin.clockRate < float64(wire.AnswerWithin) {
 		return false
 	}
 	askedAfter := float64(lastCall+demand.TickEvery) / v.origin.clockRate
@@ -257,7 +277,7 @@ func (r *referee) refused(v *viewer, reason string) {
 	excused := false
 	switch reason {
 	case demand.ErrHeldUp.Error():
-		excused = r.waitedInLine(v) || r.heldUpByClocks(v)
+		excused = r.waitedInLine(v) || r.heldUpByClocks(v) || r.outlastsItsTimeInAShare(v) || r.startsBeforeItsDeputysSlots(v)
 	case demand.ErrEncoding.Error():
 		excused = r.isEncodedLate(v)
 	}
@@ -270,14 +290,22 @@ func (r *referee) refused(v *viewer, reason string) {
 // leftover names something that keeps the cluster from being idle.
 func (r *referee) leftover() string {
 	w := r.world
-	leader := w.log.leader
-	if o := leader.coordinator.Queue.Overview(leader.Time()); o.View.Leases > 0 || slices.Max(o.Queued[:]) > 0 {
-		return fmt.Sprintf("the coordinator has %d leases and %v queued", o.View.Leases, o.Queued)
-	}
-	for _, title := range w.catalogue {
-		if jobs := leader.coordinator.Queue.Jobs(title.ID); len(jobs) > 0 {
-			return fmt.Sprintf("the coordinator has the job %v", jobs[0].Key)
+	for _, p := range w.queues() {
+		q := p.scheduler.Coordinator.Queue
+		if o := q.Overview(p.Time()); o.View.Leases > 0 || slices.Max(o.Queued[:]) > 0 {
+			return fmt.Sprintf("the queue of %v has %d leases and %v queued", p.id, o.View.Leases, o.Queued)
 		}
+		for _, title := range w.catalogue {
+			if jobs := q.Jobs(title.ID); len(jobs) > 0 {
+				return fmt.Sprintf("the queue of %v has the job %v", p.id, jobs[0].Key)
+			}
+		}
+	}
+	if queues, shares := len(w.queues()), r.last().Count(); queues != shares {
+		return fmt.Sprintf("%d queues run for %d shares", queues, shares)
+	}
+	if tables := len(r.tables); tables > 0 && w.Now-r.tables[tables-1].at < 2*time.Second {
+		return "the shares keep changing"
 	}
 	for _, p := range w.processes() {
 		if held := p.worker.Gate.Held(p.Time()); !p.worker.Gate.Idle() || len(p.worker.tasks) > 0 {
@@ -295,10 +323,15 @@ func (r *referee) leftover() string {
 func (r *referee) probeCapacity() {
 	w := r.world
 	defer func(before Stats) { w.stats = before }(w.stats)
-	leader := w.log.leader.coordinator
+	workers := func() (states []wire.NodeState) {
+		for _, p := range w.queues() {
+			states = append(states, p.scheduler.Coordinator.Queue.Overview(p.Time()).Nodes...)
+		}
+		return slices.DeleteFunc(states, func(n wire.NodeState) bool { return !n.Up && w.shared })
+	}
 	// A worker that was slow or failing may sit out a while. Only wrong bytes may cost it more.
 	benched := func(n wire.NodeState) bool { return n.Fault != "" }
-	for limit := w.Now + benchLasts; w.Now < limit && slices.ContainsFunc(leader.Queue.Overview(leader.Time()).Nodes, benched); {
+	for limit := w.Now + benchLasts; w.Now < limit && slices.ContainsFunc(workers(), benched); {
 		w.RunUntil(w.Now + time.Second)
 	}
 	keys := make([]media.Key, 2*w.slots())
@@ -306,9 +339,14 @@ func (r *referee) probeCapacity() {
 	for i := range keys {
 		keys[i] = media.Key{Title: probe.ID, Rendition: media.R1080, Index: uint32(i)}
 	}
-	leader.learn(w.log.term, leader.id, w.commit(ledger.Command{Titles: []media.Title{probe}}))
-	states := leader.Queue.Overview(leader.Time()).Nodes
-	leader.Prewarm(keys)
+	index, states := w.commit(ledger.Command{Titles: []media.Title{probe}}), workers()
+	if len(states) < len(w.processes()) {
+		w.fail(fullStrength, "some node works for no queue: %+v", states)
+	}
+	for _, p := range w.queues() {
+		p.learn(w.log.term, w.log.leader.id, index)
+		p.scheduler.Coordinator.Prewarm(keys)
+	}
 	w.RunUntil(w.Now + 100*time.Millisecond)
 	for _, state := range states {
 		rightlyIdle := benched(state) && w.corrupted

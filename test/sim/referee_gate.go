@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
+	"github.com/wick-cluster/wick/internal/cluster/share"
 	"github.com/wick-cluster/wick/internal/dispatch/gate"
 	"github.com/wick-cluster/wick/internal/dispatch/wire"
 	"github.com/wick-cluster/wick/internal/media"
@@ -13,6 +14,7 @@ import (
 // gateWatch is the referee's notes on one gate, taken from what goes in and what comes out.
 type gateWatch struct {
 	fence    member.Epoch
+	newest   [share.Max]int // the latest lease of each share that it has heard from, by the referee's order
 	granted  map[grantID]bool
 	extended []media.Key
 	oneSlot  map[media.Key]bool // leases whose parts were to be made one after the other
@@ -21,20 +23,20 @@ type gateWatch struct {
 
 type grantID struct {
 	key   media.Key
-	epoch member.Epoch
+	lease share.Lease
 }
 
 func newGateWatch() gateWatch {
 	return gateWatch{granted: map[grantID]bool{}, begun: map[media.Key]bool{}, oneSlot: map[media.Key]bool{}}
 }
 
-// ordered watches a gate obey. Orders from a deposed epoch must leave its leases as they were.
+// ordered watches a gate obey. Orders from a deposed epoch, an ended lease or another share must leave its
+// leases as they were.
 func (r *referee) ordered(p *process, orders wire.Orders, obey func()) {
 	watch, g := &p.worker.watch, p.worker.Gate
-	watch.fence = max(watch.fence, p.term, orders.Epoch)
-	if orders.Epoch == watch.fence {
+	if !r.mustReject(p, orders) {
 		for _, grant := range orders.Grants {
-			watch.granted[grantID{grant.Key, orders.Epoch}] = true
+			watch.granted[grantID{grant.Key, orders.Authority().Lease}] = true
 			watch.oneSlot[grant.Key] = watch.oneSlot[grant.Key] || grant.OneSlot
 			if !grant.TakesOver { // or else it is the same attempt
 				r.noteGrant(grant.Key)
@@ -47,7 +49,7 @@ func (r *referee) ordered(p *process, orders wire.Orders, obey func()) {
 	before := g.Held(p.Time())
 	obey()
 	if !slices.Equal(before, g.Held(p.Time())) {
-		r.world.fail(fenced, "%v obeyed epoch %d after it knew of %d", p.id, orders.Epoch, watch.fence)
+		r.world.fail(fenced, "%v obeyed %+v, when it knew of epoch %d", p.id, orders.Authority(), watch.fence)
 	}
 }
 
@@ -57,7 +59,7 @@ func (r *referee) extended(watch *gateWatch, orders wire.Orders) {
 	for _, e := range orders.Extensions {
 		stats.Extensions++
 		for key := e.Span.First; key != e.Span.Next(); key.Index++ {
-			watch.granted[grantID{key, orders.Epoch}] = true
+			watch.granted[grantID{key, orders.Authority().Lease}] = true
 			watch.extended = append(watch.extended, key)
 		}
 	}
@@ -69,7 +71,7 @@ func (r *referee) extended(watch *gateWatch, orders wire.Orders) {
 	if orders.AdoptsRuns {
 		stats.AdoptedRuns++
 		for _, key := range watch.extended {
-			watch.granted[grantID{key, orders.Epoch}] = true
+			watch.granted[grantID{key, orders.Authority().Lease}] = true
 		}
 	}
 }
@@ -94,9 +96,11 @@ func (r *referee) paced(p *process, pace gate.Pace) {
 func (r *referee) scheduled(p *process, e *gate.Effects) {
 	w, watch := r.world, &p.worker.watch
 	for _, result := range e.Results {
-		if c := result.Claim; !watch.granted[grantID{c.Key, c.Epoch}] {
-			w.fail(fenced, "%v claims %v under epoch %d, which never granted it", p.id, c.Key, c.Epoch)
+		id := grantID{result.Claim.Key, result.GrantedBy()}
+		if !watch.granted[id] {
+			w.fail(fenced, "%v claims %v under lease %x, which never granted it", p.id, id.key, id.lease)
 		}
+		r.claimed[id] = true
 	}
 	priorities := map[media.Key]media.Priority{}
 	var waiting, background *media.Key

@@ -10,9 +10,12 @@ import (
 
 	"github.com/wick-cluster/wick/internal/dispatch/queue"
 	"github.com/wick-cluster/wick/internal/media"
+	"github.com/wick-cluster/wick/internal/need"
 )
 
-func (w *world) leases() int { return w.log.leader.coordinator.Queue.View(w.log.leader.Time()).Leases }
+func (w *world) leases() int {
+	return w.log.leader.scheduler.Coordinator.Queue.View(w.log.leader.Time()).Leases
+}
 
 // The coordinator pauses for 30 s with 2,000 leases out. Some workers finish with bytes of their
 // own, send their claims to it, and die. Its successor has those segments made again. Then it wakes,
@@ -58,12 +61,18 @@ func TestAPausedCoordinatorWakesAndKeepsAssigning(t *testing.T) {
 }
 
 func TestAPremiereEncodesEachSegmentOnce(t *testing.T) {
+	t.Run("in one share", func(t *testing.T) { playPremiere(t, false, time.Second) })
+	t.Run("in two", func(t *testing.T) { playPremiere(t, true, 8*time.Second) })
+}
+
+func playPremiere(t *testing.T, shared bool, at time.Duration) {
 	w := newWorld(1, nil)
+	w.shared, w.twoShares = shared, shared
 	require.NoError(t, w.play(func() {
 		w.found(setup{slots: slices.Repeat([]int{10}, 20), titles: 1, segments: 100, policy: queue.DefaultPolicy()})
-		w.calm = 8 * time.Second
+		w.calm = at + 7*time.Second
 		for range 3000 {
-			w.addViewer(w.between(time.Second, 11*time.Second)).key.Index = 0
+			w.addViewer(w.between(at, at+10*time.Second)).key.Index = 0
 		}
 		w.finish()
 	}))
@@ -98,4 +107,45 @@ func TestASegmentThatFailsSlowlyEverywhereIsGivenUp(t *testing.T) {
 	assert.False(t, w.watching())
 	assert.Positive(t, w.stats.Hedges)
 	assert.LessOrEqual(t, w.stats.Encodes, 6)
+}
+
+// A pause of 30 s with 2,000 leases out, in a cluster of two shares.
+func TestAPausedDeputyOrCoordinatorWakesInSeveralShares(t *testing.T) {
+	need.FullRun(t, "it takes half a minute of CPU")
+	for name, isDeputy := range map[string]bool{"a deputy": true, "the coordinator": false} {
+		w := newWorld(1, nil)
+		w.shared, w.twoShares = true, true
+		require.NoError(t, w.play(func() {
+			w.found(setup{slots: slices.Repeat([]int{100}, 41), titles: 80, segments: 40, policy: queue.DefaultPolicy()})
+			w.log.stubborn = 3 * time.Second
+			w.RunUntil(8 * time.Second)
+			w.prewarm = true
+			for w.leasesOfAllShares() < 2000 {
+				require.Less(t, w.Now, 12*time.Second, "there were never 2,000 leases")
+				w.RunUntil(w.Now + 10*time.Millisecond)
+			}
+			table, victim, before := w.referee.last(), w.log.leader, w.stats
+			if isDeputy {
+				victim = w.node(table.Shares[1].Deputy).process
+			}
+			pause(w, victim.node, 30*time.Second)
+			w.calm = victim.pausedUntil + w.log.stubborn
+			for range 20 {
+				w.addViewer(w.between(0, time.Second))
+			}
+			w.RunUntil(w.Now + 2*time.Second)
+			after := w.referee.last()
+			assert.Equal(t, table.Shares[0], after.Shares[0], name)
+			assert.Equal(t, isDeputy, table.Shares[1] != after.Shares[1], name)
+			assert.Greater(t, w.stats.Saved, before.Saved+1000, name)
+			w.finish()
+		}), name)
+	}
+}
+
+func (w *world) leasesOfAllShares() (leases int) {
+	for _, p := range w.queues() {
+		leases += p.scheduler.Coordinator.Queue.View(p.Time()).Leases
+	}
+	return leases
 }

@@ -19,6 +19,7 @@ import (
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/dispatch/queue"
+	"github.com/wick-cluster/wick/internal/dispatch/sharing"
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/media"
 	"github.com/wick-cluster/wick/test/sim/model"
@@ -36,7 +37,12 @@ type Stats struct {
 	StaleClaims                        int // that the ledger rejected
 	StaleRivals                        int // those among them whose bytes differed from the recorded ones
 	BadCopies, Conflicts               int
-	LongestWait                        time.Duration // of a viewer, not counting time before the faults stopped
+	// Only with several shares:
+	Renewals, Replacements, DroppedShares int
+	TitleMoves, WorkerMoves               int
+	RefusedCommands                       int // for their authority
+
+	LongestWait time.Duration // of a viewer, not counting time before the faults stopped
 }
 
 // Run plays the cluster and the faults that a seed draws, and returns the first broken promise.
@@ -46,8 +52,32 @@ func Run(seed uint64, trace io.Writer) (Stats, error) { return newWorld(seed, tr
 // RunLarge is Run for a cluster that takes itself for large, and so leases runs by extensions.
 func RunLarge(seed uint64, trace io.Writer) (Stats, error) {
 	w := newWorld(seed, trace)
-	w.large = true
+	w.large, w.hasTickets = true, true
 	return w.run()
+}
+
+// RunShared is Run for a cluster whose coordinators take it for too large for one queue.
+func RunShared(seed uint64, trace io.Writer) (Stats, error) {
+	w := newWorld(seed, trace)
+	w.shared, w.hasTickets = true, w.chance(0.6)
+	w.large = w.hasTickets && w.chance(0.5)
+	return w.run()
+}
+
+// drawSharing gives a new coordinator limits of its own, so that shares are added and dropped, often in a hurry.
+func (w *world) drawSharing() sharing.Policy {
+	policy := sharing.DefaultPolicy()
+	if !w.shared {
+		return policy
+	}
+	policy.Slots = max(1, w.slots()*2/pick(w, 3, 3, 5, 7))
+	policy.DropAfter, policy.Settle = w.between(0, time.Second), pick(w, 300*time.Millisecond, time.Second)
+	if w.twoShares {
+		policy.Slots = w.slots() * 2 / 3
+	} else if w.log.term > 1 && w.chance(0.3) {
+		policy.Slots = w.slots() * pick(w, 1, 2)
+	}
+	return policy
 }
 
 func (w *world) run() (Stats, error) {
@@ -78,7 +108,9 @@ type world struct {
 	random *rand.Rand
 	trace  io.Writer
 	stats  Stats
-	large  bool
+
+	large, shared, twoShares, hasTickets bool
+	beforeStep                           func(*process) // if set, it sees every event of every process, and may pause it
 
 	nodes     []*node
 	catalogue []media.Title

@@ -24,9 +24,16 @@ var (
 	enough = flag.Uint64("failures", 5, "stop after so many seeds have failed")
 )
 
-func TestSeeds(t *testing.T) { runSeeds(t, Run, *seeds, "Extensions", "TakeOvers", "AdoptedRuns") }
+var (
+	onlyLarge  = []string{"Extensions", "TakeOvers", "AdoptedRuns"}
+	onlyShared = []string{"Renewals", "Replacements", "DroppedShares", "TitleMoves", "WorkerMoves", "RefusedCommands"}
+)
 
-func TestLargeClusterSeeds(t *testing.T) { runSeeds(t, RunLarge, *seeds/3) }
+func TestSeeds(t *testing.T) { runSeeds(t, Run, *seeds, slices.Concat(onlyLarge, onlyShared)...) }
+
+func TestSharedSeeds(t *testing.T) { runSeeds(t, RunShared, *seeds/3) }
+
+func TestLargeClusterSeeds(t *testing.T) { runSeeds(t, RunLarge, *seeds/3, onlyShared...) }
 
 // runSeeds also checks that all that Stats counts has happened, but for some fields.
 func runSeeds(t *testing.T, run func(uint64, io.Writer) (Stats, error), count uint64, rare ...string) {

@@ -47,7 +47,7 @@ func (p *process) obey(orders wire.Orders) {
 }
 
 func describe(orders wire.Orders) string {
-	text := fmt.Sprintf("orders of epoch %d:", orders.Epoch)
+	text := fmt.Sprintf("orders of epoch %d, lease %x:", orders.Epoch, orders.Authority().Lease)
 	for _, r := range orders.Releases {
 		text += fmt.Sprintf(" release %v #%d;", r.Key, r.Serial)
 	}
@@ -113,7 +113,7 @@ func (p *process) AddHealth(r *wire.Report) {
 		r.Disk.Fault = "disk full"
 	}
 	if !p.ready() {
-		r.Fault = "catching up"
+		r.Fault, r.Unfit = "catching up", true
 	}
 }
 

@@ -39,8 +39,8 @@ func keyIsOverwritten(t *testing.T, server *buckettest.Server, store *sources.St
 	n, other := c.Nodes[0], corrected(content, late)
 	want := play(t, n, segment("film0", late)).Whole(t)
 	overwritten := []string{"film1", "film2", "film3"}
-	for _, id := range overwritten {
-		server.Put("films/"+id+".mp4", other)
+	for i, id := range overwritten {
+		server.Put("films/"+id+".mp4", videotest.Tagged(other, i+1))
 	}
 	for _, id := range overwritten {
 		assert.Equal(t, http.StatusInternalServerError, play(t, n, segment(id, late)).Status)
@@ -59,7 +59,7 @@ func keyIsOverwritten(t *testing.T, server *buckettest.Server, store *sources.St
 	assert.True(t, says(c, "Title film1 is broken"))
 
 	c.Note("one is put back, one replaced and one deleted, and no viewer asks")
-	server.Put("films/film1.mp4", content)
+	server.Put("films/film1.mp4", videotest.Tagged(content, 1))
 	c.Wick("catalog", "import", catalogue(c, map[string]string{"film2": prefix + "/film2.mp4"}), "--replace")
 	c.Wick("catalog", "delete", "film3", "--yes")
 	awaitHealth(t, n, "film1", api.Healthy)
@@ -84,6 +84,7 @@ func keysFail(t *testing.T, store *sources.Store) {
 	c := rig.Up(t, rig.Options{Slots: 4, Env: append(through(store), "AWS_SHARED_CREDENTIALS_FILE="+keysFile, "AWS_ACCESS_KEY_ID=", "AWS_SECRET_ACCESS_KEY=")})
 	c.Wick("catalog", "import", prefix)
 	want := play(t, c.Nodes[0], segment("film0", late)).Whole(t)
+	c.AwaitIdleEncoders()
 
 	put(t, keysFile, nil)
 	reply := c.Nodes[0].Begin(rig.Path(segment("film1", late)))
@@ -119,7 +120,7 @@ func TestFileThatOneNodeCanReadBlamesTheOthers(t *testing.T) {
 	reader := c.Nodes[0]
 	c.Unbundle(func() {
 		for _, n := range c.Nodes {
-			folder := filepath.Dir(put(t, t.TempDir()+"/notes.txt", nil)) // or it would pass for a share that is not mounted
+			folder := t.TempDir()
 			n.Argv = append([]string{"env", "-C", folder}, n.Argv...)
 			if n == reader {
 				put(t, folder+"/film.mp4", content)
@@ -179,6 +180,7 @@ func TestDamagedHEVCIsMadeAgain(t *testing.T) {
 		require.NoError(t, os.RemoveAll(filepath.Join(n.Data, "segments")))
 	}
 	c.Start()
+	c.AwaitIdleEncoders()
 	saved.ServedBy(c.Nodes...)
 	for _, n := range c.Nodes {
 		assert.NotContains(t, n.Log(), "a re-encode gave")

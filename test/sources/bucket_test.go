@@ -22,6 +22,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/wick-cluster/wick/internal/bucket/buckettest"
+	"github.com/wick-cluster/wick/internal/encode/videotest"
 	"github.com/wick-cluster/wick/test/harness"
 	"github.com/wick-cluster/wick/test/rig"
 	"github.com/wick-cluster/wick/test/sources"
@@ -29,7 +30,7 @@ import (
 
 const prefix = "s3://" + buckettest.Bucket + "/films"
 
-// newBucket starts a bucket with so many copies of a film, and a store in front of it.
+// newBucket starts a bucket with so many tagged copies of a film, and a store in front of it.
 func newBucket(t testing.TB, films int, content []byte) (*buckettest.Server, *sources.Store) {
 	server := buckettest.Start(t)
 	var puts errgroup.Group
@@ -37,7 +38,7 @@ func newBucket(t testing.TB, films int, content []byte) (*buckettest.Server, *so
 	for i := range films {
 		puts.Go(func() (err error) {
 			for range 50 { // it turns writes away while it adds volumes
-				key := fmt.Sprintf("films/film%d.mp4", i)
+				key, content := fmt.Sprintf("films/film%d.mp4", i), videotest.Tagged(content, i)
 				_, err = server.Client.PutObject(t.Context(), buckettest.Bucket, key, bytes.NewReader(content), int64(len(content)), minio.PutObjectOptions{})
 				if err == nil {
 					break
@@ -68,6 +69,9 @@ func TestPrefixImportsLikeAFolder(t *testing.T) {
 	server.Put("films/series/Été #1.mp4", content)
 	server.Put("films/series/Été #1.fr.srt", []byte("1\n00:00:01,000 --> 00:00:02,000\nDéjà\n"))
 	server.Put("films/notes.txt", []byte("no video"))
+	server.Put("films/live/index.m3u8", []byte("#EXTM3U\n#EXT-X-TARGETDURATION:6\n0.ts\n1.ts\n"))
+	server.Put("films/live/0.ts", []byte("a segment"))
+	server.Put("films/live/empty.m3u8", nil)
 	server.Put("films-old/other.mp4", content)
 	c := rig.Up(t, rig.Options{Slots: 4, Env: through(store)})
 
@@ -142,8 +146,16 @@ func BenchmarkImport(b *testing.B) {
 		})
 	}
 	c := rig.Up(b, rig.Options{Nodes: *benchNodes, Slots: 8, Env: through(store)})
+	library := prefix
+	if *benchSource != "" { // a listing would give all those one title
+		rows := "id,source\n"
+		for i := range *benchTitles {
+			rows += fmt.Sprintf("film%d,%s/film%[1]d.mp4\n", i, prefix)
+		}
+		library = c.WriteFile("titles.csv", rows)
+	}
 	for b.Loop() {
-		said, err := c.Try("catalog", "import", prefix) // which has no time limit
+		said, err := c.Try("catalog", "import", library) // which has no time limit
 		require.NoError(b, err, "%s", said[max(0, len(said)-2000):])
 		require.True(b, strings.Contains(said, fmt.Sprint(*benchTitles, " added")))
 	}

@@ -10,7 +10,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/wick-cluster/wick/internal/known"
 	"github.com/wick-cluster/wick/internal/operate/api"
 	"github.com/wick-cluster/wick/test/rig"
 )
@@ -38,5 +37,5 @@ func TestADrainEndsThoughASegmentHasLostItsCopiesAndItsSource(t *testing.T) {
 		cluster, err := holder.API.Cluster(t.Context())
 		return err == nil && cluster.Partial == "" && slices.ContainsFunc(cluster.Nodes, isDrained)
 	}
-	known.Bug(t, "never satisfied", func(t require.TestingT) { require.Eventually(t, drained, 15*time.Second, 200*time.Millisecond) })
+	require.Eventually(t, drained, 15*time.Second, 200*time.Millisecond)
 }

@@ -12,6 +12,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
 	"github.com/wick-cluster/wick/internal/need"
@@ -35,7 +36,9 @@ func hang(t *testing.T, folder string) (end func()) {
 // Eight starts would take all 24 slots several times over.
 func TestHungMountHoldsNoSlot(t *testing.T) {
 	rig.Parallel(t)
-	content, folder, locations := film(t), t.TempDir(), map[string]string{}
+	content, err := os.ReadFile(rig.TinyClip(t, 32))
+	require.NoError(t, err)
+	folder, locations := t.TempDir(), map[string]string{}
 	var ids []string
 	for i := range 8 {
 		id := fmt.Sprint("film", i)

@@ -119,6 +119,9 @@ func (l *library) upgrade() (*rig.Cluster, rig.Saved) {
 	c := rig.Up(l.t, rig.Options{Slots: 4, Binary: program})
 	saved := l.begin(c)
 	c.Stop()
+	for _, n := range c.Nodes { // whom the first release blamed says nothing of this one
+		require.NoError(l.t, os.Truncate(n.LogPath(), 0))
+	}
 	rig.Install(l.t, rig.Binary(l.t), program)
 	return c, saved
 }

@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"regexp"
 	"testing"
 
 	"github.com/minio/minio-go/v7"
@@ -13,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wick-cluster/wick/internal/bucket/buckettest"
+	"github.com/wick-cluster/wick/internal/encode/videotest"
 	"github.com/wick-cluster/wick/test/rig"
 )
 
@@ -38,10 +40,9 @@ func TestARenamedFolderMovesItsTitlesAndAirsNoOthers(t *testing.T) {
 			},
 		},
 	} {
-		// An empty box at its end makes each film another.
 		films := map[string][]byte{}
 		for i, name := range []string{"open", "withdrawn", "deleted"} {
-			films["/"+name+".mp4"] = append([]byte(string(content)+"\x00\x00\x00\x0afree"), byte(n), byte(i))
+			films["/"+name+".mp4"] = videotest.Tagged(content, 10*n+i)
 		}
 		for name, film := range films {
 			library.put(library.name+name, film)
@@ -60,5 +61,12 @@ func TestARenamedFolderMovesItsTitlesAndAirsNoOthers(t *testing.T) {
 		assert.Contains(t, said, library.name+"-deleted, which was deleted")
 		assert.Contains(t, c.Wick("catalog", "import", library.root), "0 added, 0 updated, 2 unchanged")
 		assert.Equal(t, http.StatusOK, play(t, c.Nodes[0], segment(library.name+"-open", late)).Status)
+
+		c.Note("the withdrawn film is renamed and edited")
+		require.NoError(t, library.remove("renamed/withdrawn.mp4"))
+		library.put(library.name+"-edited.mp4", videotest.Tagged(content, 10*n+9))
+		asked := regexp.MustCompile(`(?s)have gone: ` + library.name + `-withdrawn\..*--confirm (\w+)`).FindStringSubmatch(c.Refuses("catalog", "import", library.root))
+		require.NotNil(t, asked)
+		assert.Contains(t, c.Wick("catalog", "import", library.root, "--confirm", asked[1]), "1 added")
 	}
 }

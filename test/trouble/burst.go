@@ -24,6 +24,7 @@ type Start struct {
 
 // Burst starts each title at the same moment, in the best variant that is offered, and leaves after the first segment.
 func Burst(ctx context.Context, t Target) []Start {
+	defer client.CloseIdleConnections() // which would outlive a test on simulated time
 	starts := make([]Start, len(t.Titles))
 	var viewers sync.WaitGroup
 	for i, title := range t.Titles {

@@ -123,18 +123,36 @@ func TestDownloadWith128Connections(t *testing.T) {
 	assert.Greater(t, served, 24, "the download gets the idle slots")
 }
 
-// In 2 of the 3 s, each slot can make one first segment at 1080p, so at least that many viewers must be let in.
+const burstNodes, burstSlots = 5, 7
+
 func TestBurstOf120ColdStarts(t *testing.T) {
 	need.Cores(t, 8)
 	rig.Parallel(t)
-	const nodes, slots = 5, 7
-	c := rig.Up(t, rig.Options{Nodes: nodes, Slots: slots})
+	requireEverySlotUsed(t, burst(t))
+}
+
+func TestABurstOfColdStartsUsesEverySlot(t *testing.T) {
+	if rig.Simulates(t, TestABurstOfColdStartsUsesEverySlot) {
+		return
+	}
+	requireEverySlotUsed(t, burst(t))
+}
+
+// In 2 of the 3 s, each slot can make one first segment at 1080p, so at least that many viewers must be let in.
+func requireEverySlotUsed(t *testing.T, work time.Duration) {
+	t.Helper()
+	require.GreaterOrEqual(t, work, burstNodes*burstSlots*media.R1080.Price(), "each slot has time for a start in 1080p, or as much work in lower rungs")
+}
+
+// burst requires that each of 120 viewers plays or is turned away in time. It gives the price of what they played.
+func burst(t *testing.T) (work time.Duration) {
+	c := rig.Up(t, rig.Options{Nodes: burstNodes, Slots: burstSlots})
 	audience := c.Watch("--viewers", "8", "--session", "8s", "--seeks", "0")
 	target := newTarget(c, 120)
 
 	end := audience.NoRoom()
 	var late int
-	var slowest, work time.Duration
+	var slowest time.Duration
 	played := map[media.Rendition]int{}
 	for _, start := range trouble.Burst(t.Context(), target) {
 		require.NoError(t, start.Err)
@@ -150,6 +168,6 @@ func TestBurstOf120ColdStarts(t *testing.T) {
 	end()
 	t.Logf("viewers played %v, which is %s of work, and the slowest answer took %s", played, work, slowest)
 	assert.Zero(t, late, "answers that took over 3 s")
-	assert.GreaterOrEqual(t, work, nodes*slots*media.R1080.Price(), "each slot has time for a start in 1080p, or as much work in lower rungs")
 	judge(t, audience)
+	return work
 }

@@ -17,12 +17,13 @@ import (
 
 // films imports titles of one short source, and gives the last segment of each, after which nothing is made ahead.
 func films(t *testing.T, c *rig.Cluster, count int) (keys []media.Key) {
-	clip, csv := rig.Clip(t, "320x180", 16), "id,source\n"
+	clip, csv := rig.TinyClip(t, 16), "id,source\n"
 	for i := range count {
 		key := media.Key{Title: media.TitleID(fmt.Sprint("film", i)), Rendition: media.R480, Index: 3}
 		keys, csv = append(keys, key), csv+fmt.Sprintf("%s,%s\n", key.Title, clip)
 	}
 	c.Wick("catalog", "import", c.WriteFile("films.csv", csv))
+	c.AwaitIdleEncoders()
 	return keys
 }
 

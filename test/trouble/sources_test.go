@@ -36,7 +36,7 @@ type library struct {
 }
 
 func newLibrary(t *testing.T, films int) *library {
-	clip, l := rig.Clip(t, "320x180", 16), &library{}
+	clip, l := rig.TinyClip(t, 16), &library{}
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if fault := l.fault.Load(); fault == nil || !(*fault)(w, r) {
 			http.ServeFile(w, r, clip)
@@ -52,6 +52,7 @@ func newLibrary(t *testing.T, films int) *library {
 	l.Wick("catalog", "import", l.WriteFile("films.csv", csv))
 	l.Stop()
 	l.Start()
+	l.AwaitIdleEncoders()
 	return l
 }
 
@@ -212,7 +213,7 @@ func TestSourceThatAnswers503(t *testing.T) {
 func TestLibraryThatDisappears(t *testing.T) {
 	rig.Parallel(t)
 	const films, watched = 20, 15 * time.Second
-	clip, folder := rig.Clip(t, "320x180", 16), filepath.Join(t.TempDir(), "library")
+	clip, folder := rig.TinyClip(t, 16), filepath.Join(t.TempDir(), "library")
 	require.NoError(t, os.Mkdir(folder, 0o700))
 	c := rig.Up(t, rig.Options{Slots: 8})
 	csv, warm := "id,source\n", []string{"warm"}
@@ -224,6 +225,7 @@ func TestLibraryThatDisappears(t *testing.T) {
 	c.Wick("catalog", "import", c.WriteFile("films.csv", csv))
 	c.Stop() // so that no node remembers what the files held
 	c.Start()
+	c.AwaitIdleEncoders()
 	audience := c.Watch(quarterLoad...)
 	require.NoError(t, os.Rename(folder, folder+".gone"))
 	logged := func() (bytes int) {

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"net"
 	"net/http"
 	"sync"
 	"sync/atomic"
@@ -14,6 +15,7 @@ import (
 
 	"github.com/wick-cluster/wick/internal/media"
 	"github.com/wick-cluster/wick/internal/sleep"
+	"github.com/wick-cluster/wick/internal/tcp"
 )
 
 // Target is a cluster and the titles that trouble is made with.
@@ -26,7 +28,7 @@ type Target struct {
 // A Client makes trouble until ctx ends, and says how many requests for segments it sent and how many were served.
 type Client func(ctx context.Context, t Target) (sent, served int)
 
-var client = &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 128}}
+var client = &http.Client{Transport: &http.Transport{DialContext: tcp.Dialer(&net.Dialer{}), MaxIdleConnsPerHost: 128}}
 
 // visit is one client's run.
 type visit struct {

@@ -32,7 +32,12 @@ type library struct {
 }
 
 func newLibrary(t *testing.T, release member.Version, options rig.Options) *library {
-	l := &library{t: t, program: filepath.Join(t.TempDir(), "wick"), recipe: int(release), clip: clipFor(t, release), served: served{}, signed: served{}}
+	return newLibraryOf(t, release, rig.Clip(t, "256x144", 6), options)
+}
+
+// newLibraryOf is newLibrary with a given source for the title "clip".
+func newLibraryOf(t *testing.T, release member.Version, clip string, options rig.Options) *library {
+	l := &library{t: t, program: filepath.Join(t.TempDir(), "wick"), recipe: int(release), clip: clip, served: served{}, signed: served{}}
 	old := rig.Release(t, release)
 	rig.Install(t, old, l.program)
 	if release > member.Version1 { // which encoded with ffmpeg
@@ -54,21 +59,14 @@ func newLibrary(t *testing.T, release member.Version, options rig.Options) *libr
 	return l
 }
 
-// clipFor is a source whose every segment is made long before a start would be refused. The first release enlarges
-// any source to 1080p, which takes 2 s a segment at 24 frames a second, so its clip has fewer.
-func clipFor(t *testing.T, release member.Version) string {
-	if release == member.Version1 {
-		return rig.ClipAtRate(t, "256x144", 6, 5)
-	}
-	return rig.Clip(t, "256x144", 6)
-}
-
 // addFilm adds a title with two languages and subtitles, which takes a while.
-func (l *library) addFilm(release member.Version) {
+func (l *library) addFilm(release member.Version) { l.addFilmOf(release, rig.Film(l.t)) }
+
+func (l *library) addFilmOf(release member.Version, film string) {
 	if release == member.Version1 { // which had neither
 		return
 	}
-	l.Import("id,source\nfilm," + rig.Film(l.t) + "\n")
+	l.Import("id,source\nfilm," + film + "\n")
 	l.served.crawl(l.t, l.Nodes[0], master("film"), firstSegments)
 	if release > member.Version2 { // whose manifests had another name
 		l.served.crawl(l.t, l.Nodes[0], "/titles/film/manifest.mpd", everything)
@@ -89,7 +87,7 @@ func (l *library) addDecisions(release member.Version) {
 	l.served.crawl(l.t, l.Nodes[2], master("replaced~2"), everything)
 
 	l.Import("id,duration,available_from\nembargoed,4,2999-01-01\n")
-	if release >= member.Previous { // first, so that the notes on the disks have it
+	if release >= member.Version4 { // first, so that the notes on the disks have it
 		l.Wick("token", "create", "cms")
 	}
 	l.Wick("catalog", "withdraw", "withdrawn")
@@ -140,6 +138,7 @@ func (l *library) loseEveryCopy() {
 		require.NoError(l.t, os.RemoveAll(filepath.Join(n.Data, "segments")))
 	}
 	l.Start()
+	l.AwaitIdleEncoders()
 	l.isWholeOn(l.Nodes[0])
 	l.signed.unchangedOn(l.t, l.Nodes[1])
 	assert.Positive(l.t, l.Metric("wick_segments_rebuilt_total"))

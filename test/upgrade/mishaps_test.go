@@ -43,10 +43,18 @@ func TestAnUpgradeOutlastsWipedFoldersAndADeadMember(t *testing.T) {
 	l.isWholeOn(l.Except(left)...)
 }
 
-// The takedowns that follow the backup are known only to the notes that the last release left on the disks.
 func TestTheLastReleasesDisksKeepItsTakedownsWhenEveryLedgerIsLost(t *testing.T) {
+	disksKeepTakedownsOf(t, member.Previous)
+}
+
+func TestTheDisksOfVersion4KeepItsTakedownsWhenEveryLedgerIsLost(t *testing.T) {
+	disksKeepTakedownsOf(t, member.Version4)
+}
+
+// The takedowns that follow the backup are known only to the notes that the release left on the disks.
+func disksKeepTakedownsOf(t *testing.T, release member.Version) {
 	rig.Parallel(t)
-	l := newLibrary(t, member.Previous, rig.Options{BytesScale: 0.05, Catalog: rig.Titles(2, 4)})
+	l := newLibrary(t, release, rig.Options{BytesScale: 0.05, Catalog: rig.Titles(2, 4)})
 	backup := l.backUp()
 	l.Wick("catalog", "withdraw", "t00001")
 	l.Wick("catalog", "delete", "t00002", "--yes", "--wait")

@@ -5,6 +5,7 @@ package upgrade
 import (
 	"fmt"
 	"net/http"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -12,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
+	"github.com/wick-cluster/wick/internal/node/local"
 	"github.com/wick-cluster/wick/internal/operate/api"
 	"github.com/wick-cluster/wick/test/rig"
 )
@@ -22,25 +24,8 @@ func (l *library) restartOn(n *rig.Node, program string) {
 	l.Wick("restart", n.ID)
 }
 
-func TestARollingUpgradeChangesNothingThatWasServed(t *testing.T) { rollFrom(t, member.Previous) }
-
-func TestARollingUpgradeFromVersion5ChangesNothingThatWasServed(t *testing.T) {
-	rollFrom(t, member.Version5)
-}
-
-func TestARollingUpgradeFromVersion6ChangesNothingThatWasServed(t *testing.T) {
-	rollFrom(t, member.Version6)
-}
-
-func TestARollingUpgradeFromVersion7ChangesNothingThatWasServed(t *testing.T) {
-	rollFrom(t, member.Version7)
-}
-
-func TestARollingUpgradeFromVersion8ChangesNothingThatWasServed(t *testing.T) {
-	rollFrom(t, member.Version8)
-}
-
-func rollFrom(t *testing.T, from member.Version) {
+func TestARollingUpgradeChangesNothingThatWasServed(t *testing.T) {
+	const from = member.Previous
 	rig.Parallel(t)
 	l, old := newLibrary(t, from, rig.Options{Nodes: 4}), rig.Release(t, from)
 	l.addFilm(from)
@@ -80,8 +65,16 @@ func rollFrom(t *testing.T, from member.Version) {
 		assert.Subset(t, l.served.trackFiles("clip"), l.served.trackFiles(fmt.Sprint("clip", i)))
 		assert.Contains(t, l.served.trackFiles(fmt.Sprint("clip", i)), "360p/0.m4s")
 	}
+	assert.Contains(t, l.Import("id,source\nclip,"+l.clip+"\n"), "0 added, 0 updated, 1 unchanged\n", "the older program's record of the file still holds")
 	assert.Contains(t, l.Import("id,source\nnew,"+l.clip+"\n"), "1 added")
 	served{}.crawl(t, rest[0], master("new"), everything)
+
+	l.Note("a title of the older program gains a prepared ladder")
+	l.Wick("warm", "clip0", "--prepared", "--wait")
+	rig.Await(t, "it is offered", func() bool { return strings.Contains(string(rest[0].Get(master("clip0")).Body), "/360p-h264/") })
+	served{}.crawl(t, rest[0], master("clip0"), everything)
+	delete(l.served, master("clip0")) // which no cache keeps
+	l.served.unchangedOn(t, rest[0])
 
 	l.Note("the older program starts on a folder of a later version")
 	late := l.Nodes[3]
@@ -98,7 +91,9 @@ func TestAClusterInMidUpgradeTakesOnlyWhatCannotWait(t *testing.T) {
 			l := newLibrary(t, member.Previous, rig.Options{BytesScale: 0.05, Catalog: rig.Titles(4, 4)})
 			left, upgraded := l.upgradeAllButOne(coordinatorIsUpgraded)
 			l.refusesWhatCanWait(left, upgraded)
+			assert.Equal(t, http.StatusNotFound, upgraded.Get("/titles/t00002/360p-h264/0.m4s").Status, "the old node could not record it")
 			l.takesWithdrawals(left, upgraded)
+			l.signsOnlyWhatEveryNodePlays(left, upgraded)
 			l.takesRevocations(upgraded)
 
 			// An old node still takes any change, and the new ones apply it as it does.
@@ -110,6 +105,7 @@ func TestAClusterInMidUpgradeTakesOnlyWhatCannotWait(t *testing.T) {
 			backup := l.backUp()
 			l.restartOn(left, rig.Binary(t))
 			awaitNewest(t, upgraded)
+			l.signsEveryTerm(left)
 			l.Wick("ledger", "restore", backup)
 			l.isWholeOn(l.Nodes...)
 			for _, n := range l.Nodes {
@@ -117,6 +113,8 @@ func TestAClusterInMidUpgradeTakesOnlyWhatCannotWait(t *testing.T) {
 				require.NoError(t, err)
 				assert.InDelta(t, 7, title.Popularity, 0, n.ID)
 			}
+			l.Operate("zone", "set", "h1@a", "h2@b", "h3@c")
+			rig.Await(t, "the old copies are found to lie in two zones", func() bool { return strings.Contains(l.Wick("status"), "survives the loss") })
 			l.Wick("catalog", "release", "t00001")
 			served{}.crawl(t, left, master("t00001"), everything)
 		})
@@ -151,6 +149,7 @@ func (l *library) refusesWhatCanWait(left, upgraded *rig.Node) {
 	for _, command := range [][]string{
 		{"catalog", "import", l.WriteFile("new.csv", "id,source\nnew,"+l.clip+"\n")},
 		{"catalog", "release", "withdrawn"},
+		{"zone", "set", "h1@a", "--cluster", filepath.Join(l.Dir, local.ClusterFileName)},
 	} {
 		out, err := today(l.t, upgraded, command...)
 		require.Error(l.t, err, out)

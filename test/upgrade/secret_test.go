@@ -17,7 +17,7 @@ import (
 
 func TestOneRotationEndsTheSecretThatTheLastReleaseShared(t *testing.T) {
 	rig.Parallel(t)
-	l := newLibrary(t, member.Previous, rig.Options{BytesScale: 0.05})
+	l := newLibrary(t, member.Version4, rig.Options{BytesScale: 0.05})
 	operators := filepath.Join(l.Dir, local.ClusterFileName)
 	text, err := os.ReadFile(operators)
 	require.NoError(t, err)
@@ -26,18 +26,18 @@ func TestOneRotationEndsTheSecretThatTheLastReleaseShared(t *testing.T) {
 	// Each node has its copy of the shared file where its own will be written.
 	rig.Install(t, rig.Binary(t), l.program)
 	rig.Install(t, rig.Encoder(t), l.program+"-encoder")
+	rig.Kill(l.Nodes...)
 	for _, n := range l.Nodes {
 		own := clusterfile.MachinePath(operators, n.Host)
 		require.NoError(t, os.WriteFile(own, text, 0o600))
-		n.Kill()
 		n.Argv = append(n.Argv, "--cluster", own)
 		n.Start()
-		l.Coordinator()
 	}
+	l.Coordinator()
 	awaitNewest(t, l.Nodes[0])
 	backup := l.backUp()
 
-	rig.Run(t, rig.Binary(t), "secret", "rotate", "--cluster", operators)
+	l.RotateSecret()
 	l.isWholeOn(l.Nodes...)
 	l.signed.unchangedOn(t, l.Nodes...)
 	for _, n := range l.Nodes {

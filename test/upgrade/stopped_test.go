@@ -5,6 +5,8 @@ package upgrade
 import (
 	"fmt"
 	"maps"
+	"net/http"
+	"os"
 	"strings"
 	"testing"
 
@@ -16,23 +18,22 @@ import (
 	"github.com/wick-cluster/wick/test/rig"
 )
 
-func eachRelease(t *testing.T, test func(*testing.T, *library)) {
+func eachRelease(t *testing.T, test func(*testing.T, member.Version)) {
 	for release := member.Version1; release < member.Newest; release++ {
-		t.Run(fmt.Sprint("0.", release), func(t *testing.T) {
+		t.Run(fmt.Sprint("version ", release), func(t *testing.T) {
 			rig.Parallel(t)
-			l := newLibrary(t, release, rig.Options{BytesScale: 0.05, Catalog: rig.Titles(1, 4)})
-			l.addFilm(release)
-			test(t, l)
+			test(t, release)
 		})
 	}
 }
 
 func TestTheFoldersOfEveryReleaseOpenWhole(t *testing.T) {
-	eachRelease(t, func(t *testing.T, l *library) {
-		rig.Kill(l.Nodes...) // so that the ledgers lack the end of the log
-		l.Stop()
-		l.installToday()
-		l.Start()
+	eachRelease(t, func(t *testing.T, release member.Version) {
+		l, folder := replay(t, release, killedFolders)
+		options := recordedOptions(t, release)
+		options.Data = os.DirFS(folder)
+		l.Cluster = rig.Up(t, options)
+		l.AwaitIdleEncoders()
 		l.foundEverySavedSegment()
 		l.isWholeOn(l.Nodes...)
 		l.signed.unchangedOn(t, l.Nodes...)
@@ -47,11 +48,11 @@ func TestTheFoldersOfEveryReleaseOpenWhole(t *testing.T) {
 }
 
 func TestTheBackupsOfEveryReleaseRestoreWhole(t *testing.T) {
-	eachRelease(t, func(t *testing.T, l *library) {
-		backup := l.backUp()
-		l.Stop()
+	eachRelease(t, func(t *testing.T, release member.Version) {
+		l, backup := replay(t, release, ledgerBackup)
 		fresh := rig.Up(t, rig.Options{Catalog: "id,duration\nother,4\n"})
 		fresh.Wick("ledger", "restore", backup)
+		fresh.AwaitIdleEncoders()
 		l.isWholeOn(fresh.Nodes[0])
 		assert.Zero(t, fresh.Metric("wick_hash_mismatches_total"))
 	})
@@ -77,6 +78,8 @@ func (l *library) addSubtitlesToClip() {
 func (l *library) reencodeClip() {
 	l.Note("a title moves to the new format")
 	same := "id,source\nclip," + l.clip + "\n"
+	// The file was unpacked after the recording, and no program can set its time of change back. An import notes that once.
+	require.Regexp(l.t, `^0 added, (1 updated, 0|0 updated, 1) unchanged\nLeft with an older encoder: 1 title\.`, l.Import(same))
 	require.Contains(l.t, l.Import(same), "1 unchanged\nLeft with an older encoder: 1 title. Its faults stay in clip.")
 	require.Contains(l.t, l.Import(same, "--replace"), "Left with an older encoder: 1 title.")
 	require.Contains(l.t, l.Import(same, "--replace", "--reencode"), "1 replaced")
@@ -90,14 +93,18 @@ func (l *library) reencodeClip() {
 
 func TestARollingUpgradeFromAnOlderReleaseIsRefusedAndLosesNothing(t *testing.T) {
 	rig.Parallel(t)
-	c := rig.Up(t, rig.Options{Binary: rig.Release(t, member.Version3), Catalog: rig.Titles(1, 4)})
+	c := rig.Up(t, rig.Options{Binary: rig.Release(t, member.Version4), Catalog: rig.Titles(1, 4)})
 	before := served{}
 	before.crawl(t, c.Nodes[0], master("t00001"), everything)
 	early, old := c.Nodes[0], c.Nodes[0].Argv[0]
-	c.Restart(func() { early.Argv[0] = rig.Binary(t) })
-	rig.Await(t, "the upgraded node says why it stops", func() bool { return strings.Contains(early.Log(), "a rolling upgrade starts only from 0.4") })
+	early.Kill()
+	early.Argv[0] = rig.Binary(t)
+	early.Start()
+	require.NotEqual(t, http.StatusOK, early.Get(master("t00001")).Status, "it serves nothing from so old a ledger")
+	why := fmt.Sprintf("a rolling upgrade starts only from version %d:", member.Previous)
+	rig.Await(t, "the upgraded node says why it stops", func() bool { return strings.Contains(early.Log(), why) })
 	before.unchangedOn(t, c.Nodes[1:]...)
-	assert.Equal(t, member.Version3, version(t, c.Nodes[1]))
+	assert.Equal(t, member.Version4, version(t, c.Nodes[1]))
 
 	early.Kill()
 	early.Argv[0] = old

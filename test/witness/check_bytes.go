@@ -54,7 +54,7 @@ func (c *checker) savedSegments() {
 	}
 }
 
-// unsavedSegments checks that only a viewer who was watching got unsaved bytes, after a wait and near a fault,
+// unsavedSegments checks that only a viewer who was watching got bytes with no copies, when saves were slow and not long without a majority,
 // and that they are those of every other reply.
 func (c *checker) unsavedSegments() {
 	first := map[string]*Event{}
@@ -63,9 +63,11 @@ func (c *checker) unsavedSegments() {
 			continue
 		}
 		c.measure("unsaved segment", e.Took)
-		c.expect(StaysSaved, e.Took >= unsavedAfter, "%s did not wait for the save", e)
-		c.expect(StaysSaved, e.Began == 0, "%s is unsaved, and a start", e)
-		c.expect(StaysSaved, !c.allSound(e.Sent-slowestMajority, e.ended()), "%s is unsaved, with every node sound", e)
+		c.expect(StaysSaved, c.ever(c.connected[e.Node], e.ended()-watchersOutlast, e.ended()), "%s is unsaved, long after its node had a majority", e)
+		lacksOnlyItsCommit := e.Header["X-Wick-Copies"] == "2" && c.ever(c.connected[e.Node], e.ended()-startsOutlast, e.ended())
+		lacksOnlyItsCommit = lacksOnlyItsCommit && e.lateBy() >= lateCommit && e.lateBy() <= startsOutlast
+		c.expect(StaysSaved, e.Began == 0 || lacksOnlyItsCommit, "%s is unsaved, and a start", e)
+		c.expect(StaysSaved, c.hasCause(e), "%s is unsaved, and its cause %q is none", e, e.Header["X-Wick-Unsaved"])
 		first[e.Key] = cmp.Or(first[e.Key], e)
 		c.expect(SameBytes, e.Hash == first[e.Key].Hash, "%s and %s have different unsaved bytes", e, first[e.Key])
 		h := c.segments[e.Key]
@@ -73,6 +75,15 @@ func (c *checker) unsavedSegments() {
 			c.expect(SameBytes, e.Hash == h.hash, "%s has %.12s unsaved, but %s has %.12s", e, e.Hash, h.proof, h.hash)
 		}
 	}
+}
+
+// hasCause reports whether an unsaved reply says that its commit is late, as it can be on any machine that stalls, or has
+// waited for a save during a fault.
+func (c *checker) hasCause(e *Event) bool {
+	if e.lateBy() != 0 {
+		return e.lateBy() >= lateCommit
+	}
+	return e.Took >= 2*lateCommit && !c.allSound(e.Sent-slowestMajority, e.ended())
 }
 
 // spread reports whether these are two members or more, on two hosts. One host will do if it has a

@@ -11,13 +11,16 @@ import (
 const (
 	coldLimit       = 3 * time.Second
 	warmLimit       = time.Second
-	unsavedAfter    = 2 * time.Second
+	watchersOutlast = 31 * time.Second // without a majority, with a second for the reply
+	startsOutlast   = 11 * time.Second // likewise
+	lateCommit      = time.Second      // is the least that an unsaved reply may state
 	slowestMajority = 7 * time.Second  // saves may be slow for so long after a fault
 	refill          = 30 * time.Second // and encodes for so long
 	segmentPlays    = 4 * time.Second
 	takeoverLimit   = 60 * time.Second
 	unreadyLimit    = 1300*time.Millisecond + grain
 	leaseLasts      = 25 * time.Second // a node may answer for at least so long after it has lost its majority
+	longestWait     = 30 * time.Second // after which even a viewer who is playing on gets an answer
 	learningTime    = 2 * time.Second  // a sound node knows of a saved segment after this long
 )
 
@@ -128,10 +131,13 @@ func (c *checker) withoutMajority(e *Event, served bool) {
 			c.measure("refusal", waited)
 		}
 	}
+	leased := c.ever(c.sound[e.Node], e.ended()-leaseLasts, e.ended())
+	if playsOn := e.Kind == Segment && e.Began == 0; playsOn && leased && c.always(c.loaded[e.Node], e.ended()-leaseLasts, e.ended()) {
+		c.expect(ServesAlone, served, "%s, to a viewer who was watching", e)
+	}
 	if c.savedBy(e.Key, e.Sent) {
 		saved := c.segments[e.Key].proof.ended()
 		knows := c.always(c.sound[e.Node], saved, saved+learningTime) && c.always(c.loaded[e.Node], saved, e.ended())
-		leased := c.ever(c.sound[e.Node], e.ended()-leaseLasts, e.ended())
 		if knows && leased && c.holderInReach(e) {
 			c.expect(ServesAlone, served, "%s, though a holder was in reach", e)
 		}
@@ -139,7 +145,8 @@ func (c *checker) withoutMajority(e *Event, served bool) {
 }
 
 // waitBegan is the time from which a request's wait without a majority counts. One that began with a majority may be
-// held until that is lost. So may a viewer who is playing on, if its majority returned in time and was soon lost again.
+// held until that is lost. So may a viewer who is playing on, if its majority returned in time and was soon lost again,
+// but never beyond the longest wait that is promised.
 func (c *checker) waitBegan(e *Event) Time {
 	next := func(sound bool, from Time) Time {
 		for from < e.ended() && c.always(c.sound[e.Node], from, from) != sound {
@@ -151,14 +158,15 @@ func (c *checker) waitBegan(e *Event) Time {
 	if e.Kind != Segment || e.Began != 0 {
 		return lost
 	}
-	for {
+	for e.Took <= longestWait+grain {
 		back := next(true, lost)
 		lostAgain := next(false, back)
 		if lostAgain >= e.ended() || back-lost > coldLimit || lostAgain-back > coldLimit {
-			return lost
+			break
 		}
 		lost = lostAgain
 	}
+	return lost
 }
 
 // holderInReach reports whether a holder that was named before the request has been alive ever since,
@@ -239,6 +247,9 @@ func (c *checker) takeovers() {
 func (c *checker) readiness() {
 	for _, e := range c.events {
 		from := e.Sent - unreadyLimit
+		if e.Kind == Ready && c.lostBareMajority(e.Node, from) && c.reachedCoordinator(e.Node, from, e.ended()) {
+			from -= startsOutlast - time.Second
+		}
 		if e.Kind == Ready && c.always(c.alive[e.Node], from, e.ended()) && !c.ever(c.connected[e.Node], from, e.ended()+grain) {
 			c.expect(Readiness, !e.ok(), "%s, with no majority in reach", e)
 		}
@@ -249,4 +260,41 @@ func (c *checker) readiness() {
 			c.measure("catching up", to-from)
 		})
 	}
+}
+
+// lostBareMajority reports whether a node last had a majority, shortly before some time, that had no node to spare.
+// Its coordinator can't tell the loss of one more from a pause.
+func (c *checker) lostBareMajority(node string, before Time) bool {
+	for at := before; at >= max(c.begin, before-startsOutlast); at -= tick {
+		if c.always(c.connected[node], at, at) {
+			up := slices.DeleteFunc(slices.Clone(c.nodes), func(n string) bool { return !c.always(c.connected[n], at-time.Second, at-time.Second) })
+			return len(up) == len(c.nodes)/2+1
+		}
+	}
+	return false
+}
+
+// reachedCoordinator reports whether, at any time between two others, a node was in reach of the last coordinator
+// that it had named, or of the newest that any node had.
+func (c *checker) reachedCoordinator(node string, from, to Time) bool {
+	var own, newest Answer
+	for _, e := range c.events {
+		if e.Kind != Status || !e.ok() || e.Answer == nil || e.Answer.Coordinator == "" || e.Sent > to {
+			continue
+		}
+		if e.Node == node {
+			own = *e.Answer
+		}
+		if e.Answer.Epoch > newest.Epoch {
+			newest = *e.Answer
+		}
+	}
+	for at := from; at <= to; at += tick {
+		for _, coordinator := range []string{own.Coordinator, newest.Coordinator} {
+			if c.always(c.alive[coordinator], at, at) && c.reaches(node, coordinator, c.at(at), c.alive) {
+				return true
+			}
+		}
+	}
+	return false
 }

@@ -281,17 +281,16 @@ func TestEachBreachIsFoundUnderItsPromiseAlone(t *testing.T) {
 	}
 }
 
-func TestAnUnsavedSegmentMustBeLateUncacheableAndTheSame(t *testing.T) {
+func TestAnUnsavedSegmentMustBeUncacheableAndTheSame(t *testing.T) {
 	for want, spoil := range map[Promise]func(*Event){
-		"":         func(*Event) {},
-		StaysSaved: func(e *Event) { e.Took = second },
-		Caching:    func(e *Event) { e.Header["Cache-Control"] = "immutable" },
-		SameBytes:  func(e *Event) { e.Hash, e.Header["ETag"] = "x", `"x"` },
+		"":        func(*Event) {},
+		Caching:   func(e *Event) { e.Header["Cache-Control"] = "immutable" },
+		SameBytes: func(e *Event) { e.Hash, e.Header["ETag"] = "x", `"x"` },
 	} {
 		s := soundStory()
 		e := *s["cold"]
 		e.Node, e.Sent = "n2", 24*second // while n1 is cut off
-		e.Began, e.Took, e.Header = 0, unsavedAfter, maps.Clone(e.Header)
+		e.Began, e.Took, e.Header = 0, 2*second, maps.Clone(e.Header)
 		e.Header["X-Wick-Saved"], e.Header["Cache-Control"] = "no", "no-store"
 		spoil(&e)
 		s["served unsaved"] = &e
@@ -307,21 +306,84 @@ func TestAnUnsavedSegmentNeedsAFaultAWatcherAndOneBody(t *testing.T) {
 		want  []Promise
 		spoil func(*Event)
 	}{
-		"sound":       {nil, func(*Event) {}},
-		"no fault":    {[]Promise{StaysSaved}, func(e *Event) { e.Sent = 10 * second }},
-		"a start":     {[]Promise{StaysSaved}, func(e *Event) { e.Began = e.Sent }},
-		"other bytes": {[]Promise{SameBytes}, func(e *Event) { e.Hash, e.Header["ETag"] = "x", `"x"` }},
+		"sound":             {nil, func(*Event) {}},
+		"no fault":          {[]Promise{StaysSaved}, func(e *Event) { e.Sent = 10 * second }},
+		"no wait":           {[]Promise{StaysSaved}, func(e *Event) { e.Took = second }},
+		"a stalled machine": {nil, func(e *Event) { e.Sent, e.Took, e.Header["X-Wick-Unsaved"] = 10*second, second/2, "commit-late=1000" }},
+		"a prompt commit":   {[]Promise{StaysSaved}, func(e *Event) { e.Header["X-Wick-Unsaved"] = "commit-late=999" }},
+		"a start":           {[]Promise{StaysSaved}, func(e *Event) { e.Began, e.Header["X-Wick-Unsaved"] = e.Sent, "commit-late=1000" }},
+		"a late commit": {nil, func(e *Event) {
+			e.Began, e.Header["X-Wick-Copies"], e.Header["X-Wick-Unsaved"] = e.Sent, "2", "commit-late=1000"
+		}},
+		"a start on full disks": {[]Promise{StaysSaved}, func(e *Event) { e.Began, e.Header["X-Wick-Copies"] = e.Sent, "2" }},
+		"other bytes":           {[]Promise{SameBytes}, func(e *Event) { e.Hash, e.Header["ETag"] = "x", `"x"` }},
 	} {
 		s := soundStory()
 		for _, event := range []string{"first reply", "second reply"} {
 			e := *s["cold"]
-			e.Key, e.Node, e.Began, e.Sent, e.Took, e.Hash = "never saved", "n2", 0, 24*second, unsavedAfter, "u"
+			e.Key, e.Node, e.Began, e.Sent, e.Took, e.Hash = "never saved", "n2", 0, 24*second, 2*second, "u"
 			e.Header = map[string]string{"X-Wick-Saved": "no", "Cache-Control": "no-store", "ETag": `"u"`, "Content-Length": "9"}
 			s[event] = &e
 		}
 		c.spoil(s["second reply"])
 		if broken := s.check(t).broken(); !slices.Equal(broken, c.want) {
 			t.Errorf("%s: found %q, and not %q", name, broken, c.want)
+		}
+	}
+}
+
+func TestUnsavedSegmentsEndSoonerForAStartThanForAWatcher(t *testing.T) {
+	const cut = 200 * second
+	for name, c := range map[string]struct {
+		sent    Time
+		isStart bool
+		follows Time // when the same node served the segment before, if it did
+		breaks  bool
+	}{
+		"a watcher":                         {sent: cut + 29*second},
+		"a watcher, too late":               {sent: cut + 32*second, breaks: true},
+		"a start":                           {sent: cut + 9*second, isStart: true},
+		"a start, too late":                 {sent: cut + 12*second, isStart: true, breaks: true},
+		"a start that looks like a watcher": {sent: cut + 12*second, isStart: true, follows: cut - second, breaks: true},
+	} {
+		s := soundStory()
+		s["long cut"] = &Event{Kind: Reach, Host: "h1", Sent: cut + 40*second, Code: 200, Silence: map[string]Time{"h2": 40 * second, "h3": 40 * second}}
+		e := *s["cold"]
+		e.Key, e.Began, e.Sent, e.Hash = "film/720p/8", 0, c.sent, "u"
+		e.Header = map[string]string{"X-Wick-Saved": "no", "X-Wick-Copies": "2", "Cache-Control": "no-store", "ETag": `"u"`, "Content-Length": "9"}
+		e.Header["X-Wick-Unsaved"] = "commit-late=9000"
+		if c.isStart {
+			e.Began = e.Sent
+		}
+		s["unsaved reply"] = &e
+		if c.follows != 0 {
+			before := *s["warm"]
+			before.Node, before.Key, before.Began, before.Sent = e.Node, "film/720p/7", 0, c.follows
+			s["the segment before"] = &before
+		}
+		if breaches := s.check(t).breaches[StaysSaved]; (breaches != nil) != c.breaks {
+			t.Errorf("%s: found %q", name, breaches)
+		}
+	}
+}
+
+func TestOnlyANodeThatReachesItsCoordinatorStaysReadyOnceABareMajorityIsLost(t *testing.T) {
+	const cut = 200 * second
+	for name, c := range map[string]struct {
+		node   string
+		sent   Time
+		breaks bool
+	}{
+		"the coordinator":           {"n3", cut + 10*second, false},
+		"the coordinator, too late": {"n3", cut + 12*second, true},
+		"the other":                 {"n2", cut + 2*second, true},
+	} {
+		s := soundStory()
+		s["first cut"] = &Event{Kind: Reach, Host: "h1", Sent: cut + 20*second, Code: 200, Silence: map[string]Time{"h2": 40 * second, "h3": 40 * second}}
+		s["second cut"] = &Event{Kind: Reach, Host: "h2", Sent: cut + 20*second, Code: 200, Silence: map[string]Time{"h3": 20 * second}}
+		s["still ready"] = &Event{Kind: Ready, Node: c.node, Sent: c.sent, Code: 200}
+		if breaches := s.check(t).breaches[Readiness]; (breaches != nil) != c.breaks {
+			t.Errorf("%s: found %q", name, breaches)
 		}
 	}
 }
@@ -441,6 +503,8 @@ func TestARefusalIsTimedFromTheLastOfTwoOutagesOnlyIfBothWaitsWereShort(t *testi
 		"held too long after it":             {"-x---xxxxx", 8 * second, 0, Segment, []Promise{Refusals}},
 		"held through a long first outage":   {"-xxxx---xx", 8500 * time.Millisecond, 0, Segment, []Promise{Refusals}},
 		"not served though it had the time":  {"-x------xx", 8500 * time.Millisecond, 0, Segment, []Promise{Refusals}},
+		"held through three outages":         {"-x---x---xxx", 9500 * time.Millisecond, 0, Segment, nil},
+		"held through outages without end":   {strings.Repeat("-x--", 8) + "-xxx", 33500 * time.Millisecond, 0, Segment, []Promise{Refusals}},
 		"refused after the majority is back": {"-x--------", 4 * second, 0, Segment, []Promise{Refusals}},
 	} {
 		s := soundStory()
@@ -454,6 +518,9 @@ func TestARefusalIsTimedFromTheLastOfTwoOutagesOnlyIfBothWaitsWereShort(t *testi
 		e := *s["refused"]
 		e.Kind, e.Node, e.Began, e.Sent, e.Took = c.kind, "n3", c.began, 41*second, c.took
 		s["between outages"] = &e
+		if c.kind == Segment && c.began == 0 { // its node still had a lease
+			c.want = append(c.want, ServesAlone)
+		}
 		if broken := s.check(t).broken(); !slices.Equal(broken, c.want) {
 			t.Errorf("%s: found %q, and not %q", name, broken, c.want)
 		}

@@ -11,7 +11,7 @@ import (
 	"github.com/wick-cluster/wick/test/rig"
 )
 
-func TestMain(m *testing.M) { rig.Main(m) }
+func TestMain(m *testing.M) { rig.MainWithoutVideo(m) }
 
 // The rig only starts the processes and makes the faults. Its viewers and checker take no part.
 func TestClusterThroughKillsPausesAndLostFolders(t *testing.T) {

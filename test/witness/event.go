@@ -9,6 +9,7 @@ import (
 	"io"
 	"os"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 )
@@ -126,6 +127,12 @@ func (e *Event) ok() bool { return e.Code == 200 && e.Err == "" }
 
 // unsaved reports a reply that says that its segment is not saved.
 func (e *Event) unsaved() bool { return e.Header["X-Wick-Saved"] == "no" }
+
+// lateBy is how late an unsaved reply says that its commit is, or 0 if it gives another cause or none.
+func (e *Event) lateBy() time.Duration {
+	late, _ := time.ParseDuration(strings.TrimPrefix(e.Header["X-Wick-Unsaved"], "commit-late=") + "ms")
+	return late
+}
 
 func stamp(t Time) string { return time.Unix(0, int64(t)).UTC().Format("15:04:05.000") }
 

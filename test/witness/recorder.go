@@ -26,7 +26,7 @@ const (
 // revisionHeader says which revision a title's own playlist has, or leads to.
 const revisionHeader = "X-Wick-Revision"
 
-var keptHeaders = []string{"ETag", "Content-Length", "X-Wick-Start", "X-Wick-Saved", "Retry-After", "Cache-Control", "Server-Timing", "Location", revisionHeader}
+var keptHeaders = []string{"ETag", "Content-Length", "X-Wick-Start", "X-Wick-Saved", "X-Wick-Copies", "X-Wick-Unsaved", "Retry-After", "Cache-Control", "Server-Timing", "Location", revisionHeader}
 
 type node struct{ ID, Host, URL string }
 

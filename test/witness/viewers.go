@@ -264,8 +264,13 @@ func (p *player) load(kind Kind, at string, hops int) bool {
 }
 
 func (p *player) fetch(s spot, began Time) []byte {
+	var says [2]string
+	if began != 0 && s.index > 0 { // or else no node could tell it from another viewer's next request
+		says = [2]string{"CMCD-Request", "su"}
+	}
 	e, body := p.send(p.node, request{
-		Event: Event{Kind: Segment, Path: p.list.paths[s.index], Key: s.key(), Of: s.id, ByID: p.byID, Began: began, Audit: p.audit},
+		header: says,
+		Event:  Event{Kind: Segment, Path: p.list.paths[s.index], Key: s.key(), Of: s.id, ByID: p.byID, Began: began, Audit: p.audit},
 		read: func(e *Event, body []byte) {
 			e.Position = &Position{Listed: p.list.begins[s.index], Actual: firstTime(body, p.scale)}
 		},

@@ -3,31 +3,27 @@
 package workers_test
 
 import (
-	"path/filepath"
-	"strings"
 	"testing"
 
-	"github.com/stretchr/testify/require"
+	"github.com/stretchr/testify/assert"
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
-	"github.com/wick-cluster/wick/internal/known"
-	"github.com/wick-cluster/wick/internal/node/local"
 	"github.com/wick-cluster/wick/test/rig"
 )
 
-func TestAWorkerOfVersion5WorksOnThroughARotationOfTheSecret(t *testing.T) {
-	old := rig.Release(t, member.Version5)
-	c := rig.Up(t, rig.Options{})
-	worker := c.StartWorkerOf(old, c.WorkerToken("evening"), c.Nodes[0], "--slots", "1")
+// Workers are upgraded last, and nothing makes an operator do that before a rotation.
+func TestAWorkerOfTheLastReleaseWorksOnThroughARotationOfTheSecret(t *testing.T) {
+	old := rig.Release(t, member.Previous)
+	c := rig.Up(t, rig.Options{BytesScale: 0.005, Flags: []string{"--prewarm", "on"}})
+	worker := c.StartWorkerOf(old, c.WorkerToken("evening"), c.Nodes[0], "--slots", "16")
 	c.Nodes[0].AwaitWorkers(1)
-	rig.Run(t, rig.Binary(t), "secret", "rotate", "--cluster", filepath.Join(c.Dir, local.ClusterFileName))
+	c.RotateSecret()
 
-	rig.Kill(c.Nodes...) // so that the status counts only a worker that has come back
+	rig.Kill(c.Nodes...) // so that only a new certificate gets the worker back in
 	for _, n := range c.Nodes {
 		n.Start()
 	}
 	coordinator, _ := c.Coordinator()
-	distrusts := func() bool { return strings.Contains(worker.Log(), "unknown authority") }
-	rig.Await(t, "the worker meets a member", func() bool { return distrusts() || coordinator.Status().Workers == 1 })
-	known.Bug(t, "trusts only the old secret", func(t require.TestingT) { require.False(t, distrusts(), "it trusts only the old secret") })
+	rig.Await(t, "the worker encodes", func() bool { return coordinator.SeesWorker(worker).Busy.Prewarm > 0 })
+	assert.NotContains(t, worker.Log(), "unknown authority")
 }

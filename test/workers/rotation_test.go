@@ -12,14 +12,19 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/wick-cluster/wick/internal/need"
 	"github.com/wick-cluster/wick/internal/node/local"
 	"github.com/wick-cluster/wick/test/rig"
 )
 
 func TestAWorkerWorksOnThroughARotationOfTheSecret(t *testing.T) {
+	need.FullRun(t, "it takes over five seconds of a core")
+	if rig.Simulates(t, TestAWorkerWorksOnThroughARotationOfTheSecret) {
+		return
+	}
 	c := rig.Up(t, rig.Options{BytesScale: 0.005, Flags: []string{"--prewarm", "on"}})
 	worker := startWorkers(c, c.Nodes[0], 1)[0]
-	rig.Run(t, rig.Binary(t), "secret", "rotate", "--cluster", filepath.Join(c.Dir, local.ClusterFileName))
+	c.RotateSecret()
 
 	// The members no longer trust the old authority, so only a new certificate gets the worker back in.
 	rig.Kill(c.Nodes...)
@@ -47,7 +52,7 @@ func sleepThroughARotation(t *testing.T, c *rig.Cluster, then func()) (said func
 	for _, n := range c.Nodes {
 		rig.Await(t, "every node is up", func() bool { return n.Ready() && n.Status().NodesUp == len(c.Nodes) })
 	}
-	rig.Run(t, rig.Binary(t), "secret", "rotate", "--cluster", filepath.Join(c.Dir, local.ClusterFileName))
+	c.RotateSecret()
 	then()
 
 	before := len(worker.Log())

@@ -94,6 +94,9 @@ func TestWorkersOutliveTheCoordinatorThatTheyJoinedBy(t *testing.T) {
 }
 
 func TestRevokingATokenEndsItsWorkersAndNoOthers(t *testing.T) {
+	if rig.Simulates(t, TestRevokingATokenEndsItsWorkersAndNoOthers) {
+		return
+	}
 	c := rig.Up(t, rig.Options{})
 	n := c.Nodes[0]
 	leaked, kept := c.WorkerToken("leaked"), c.WorkerToken("kept")
@@ -148,8 +151,16 @@ func TestAWorkerThatMakesWrongBytesIsPutOutOfService(t *testing.T) {
 	rig.Await(t, "no title is listed", func() bool { return len(suspects()) == 0 })
 }
 
-// Any one start may go to a member, or be shared, so the test asks until the worker has had one.
 func TestAWorkerWithAFolderListsTheTitlesFromBeforeItsRestart(t *testing.T) {
+	listsEarlierTitles(t, t.TempDir())
+}
+
+func TestAWorkerWithNoFolderListsTheTitlesFromBeforeItsRestart(t *testing.T) {
+	listsEarlierTitles(t, "")
+}
+
+// Any one start may go to a member, or be shared, so the test asks until the worker has had one.
+func listsEarlierTitles(t *testing.T, folder string) {
 	const segments, laterTitles, laterSegments = 2000, 20, 15
 	catalog := "id,source\n"
 	clip := rig.Clip(t, "320x180", 4*laterSegments)
@@ -158,7 +169,7 @@ func TestAWorkerWithAFolderListsTheTitlesFromBeforeItsRestart(t *testing.T) {
 	}
 	c := rig.Up(t, rig.Options{Slots: 1, Catalog: catalog})
 	c.Wick("catalog", "import", c.WriteFile("earlier.csv", fmt.Sprintf("id,duration\nearlier,%d\n", 4*segments)))
-	n, token, folder := c.Nodes[0], c.WorkerToken("evening"), t.TempDir()
+	n, token := c.Nodes[0], c.WorkerToken("evening")
 	tampered := videotest.Tamper(t, rig.Encoder(t))
 	start := func() *rig.Worker {
 		w := c.StartWorker(token, n, "--slots", "16", "--encoder", tampered.Path, "--data", folder)
@@ -170,8 +181,14 @@ func TestAWorkerWithAFolderListsTheTitlesFromBeforeItsRestart(t *testing.T) {
 	rig.Await(t, "the worker has noted its work", func() bool {
 		n.Segment(media.Key{Title: "earlier", Rendition: media.R360, Index: next % segments})
 		next += 7
-		names, _ := os.ReadFile(filepath.Join(folder, "encoded-tracks"))
-		return strings.Contains(string(names), "earlier")
+		lists := []string{filepath.Join(folder, "encoded-tracks")}
+		if folder == "" {
+			lists, _ = filepath.Glob(filepath.Join(filepath.Dir(n.Data), "*", "workers-tracks", "*"))
+		}
+		return slices.ContainsFunc(lists, func(list string) bool {
+			names, _ := os.ReadFile(list)
+			return strings.Contains(string(names), "earlier")
+		})
 	})
 	first.Send(syscall.SIGKILL)
 	n.AwaitWorkers(0)

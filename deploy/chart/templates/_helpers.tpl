@@ -57,8 +57,9 @@ livenessProbe:
   periodSeconds: 10
   timeoutSeconds: 5
   failureThreshold: 6
+{{- /* A Service uses no unready pod, even if all are. So a member stays ready while it serves saved segments without a majority. */}}
 readinessProbe:
-  httpGet: {path: /readyz, port: http}
+  httpGet: {path: "/readyz?for=saved", port: http}
   periodSeconds: 2
   timeoutSeconds: 2
   failureThreshold: 3

@@ -24,7 +24,7 @@ spec:
       containers:
         - name: wick
           {{- include "wick.container" . | nindent 10 }}
-          args: [found, --cluster=/etc/wick/wick.cluster]
+          args: [found, --cluster=/etc/wick/wick.cluster, --old-file] # found=true says that the cluster is new
           resources:
             requests: {cpu: 50m}
             limits: {memory: 128Mi}

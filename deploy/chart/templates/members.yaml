@@ -29,6 +29,14 @@ spec:
               labelSelector:
                 matchLabels: {{- nindent 18 $labels }}
       {{- end }}
+      {{- with .Values.members.zoneKey }}
+      topologySpreadConstraints:
+        - topologyKey: {{ quote . }}
+          maxSkew: 1
+          whenUnsatisfiable: DoNotSchedule
+          labelSelector:
+            matchLabels: {{- nindent 14 $labels }}
+      {{- end }}
       containers:
         - name: wick
           {{- include "wick.container" . | nindent 10 }}

@@ -7,6 +7,9 @@ metadata:
   annotations: {{ toJson .Values.service.annotations }}
 spec:
   type: {{ .Values.service.type }}
+  {{- if and .Values.members.zoneKey (semverCompare ">=1.31-0" .Capabilities.KubeVersion.Version) }}
+  trafficDistribution: PreferClose
+  {{- end }}
   selector: {{- nindent 4 $labels }}
   ports:
     - {name: http, port: 8400}

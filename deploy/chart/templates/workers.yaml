@@ -29,6 +29,10 @@ spec:
             - --join=http://{{ .Release.Name }}:8400
             - --listen=:9400
           env:
+            # A faulty machine outlives the pod that is found out on it.
+            - name: WICK_HOST
+              valueFrom:
+                fieldRef: {fieldPath: spec.nodeName}
             - name: WICK_TOKEN
               valueFrom:
                 secretKeyRef: {name: {{ .Release.Name }}-workers, key: token}

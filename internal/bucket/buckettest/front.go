@@ -2,13 +2,16 @@ package buckettest
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"io"
+	"maps"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -21,7 +24,7 @@ import (
 // Fault is how a Front misbehaves.
 type Fault int32
 
-// The faults. Garbling, Dropping and TimingOut spare what lies in a folder whose name starts with a dot.
+// The faults. Garbling, Dropping, TimingOut and Holding spare what lies in a folder whose name starts with a dot.
 const (
 	Healthy     Fault = iota
 	Refusing          // it answers 503
@@ -37,6 +40,8 @@ const (
 	Locking           // it takes no write without a checksum
 	Narrow            // writes share a link, which takes narrowWrite for each
 	TimingOut         // it answers one write with 504, as a gateway does that still passes it on, and is then sound
+	Holding           // it answers each upload with 504, and passes it on only at Deliver
+	HoldingAll        // likewise, and each placeholder too
 	Unrouted          // it answers requests about a whole bucket with a plain 404, as a gateway does
 )
 
@@ -49,13 +54,19 @@ type Front struct {
 	fault   atomic.Int32
 	writing atomic.Int64 // over the narrow link
 	puts    atomic.Int64 // under way
+	proxy   http.Handler
+
+	refusesConditions atomic.Bool
+	mu                sync.Mutex
+	held              []*http.Request
+	counts            map[string]int
 }
 
 // Front starts one for the length of a test. It delays every request by latency.
 func (s *Server) Front(t testing.TB, latency time.Duration) *Front {
 	target, err := url.Parse(s.URL)
 	require.NoError(t, err)
-	f := &Front{Server: s}
+	f := &Front{Server: s, counts: map[string]int{}}
 	suffers := func(r *http.Request, fault Fault, method string) bool {
 		return f.has(fault) && r.Method == method && !strings.Contains(r.URL.Path, "/.")
 	}
@@ -75,7 +86,9 @@ func (s *Server) Front(t testing.TB, latency time.Duration) *Front {
 		reply.Body = io.NopCloser(bytes.NewReader(body))
 		return err
 	}
+	f.proxy = proxy
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		f.count(r)
 		if r.Method == http.MethodPut {
 			f.puts.Add(1)
 			defer f.puts.Add(-1)
@@ -83,12 +96,17 @@ func (s *Server) Front(t testing.TB, latency time.Duration) *Front {
 		for time.Sleep(latency); f.has(Hanging) && r.Context().Err() == nil; {
 			time.Sleep(10 * time.Millisecond)
 		}
-		if suffers(r, Narrow, http.MethodPut) && !f.crossNarrowLink(r) {
+		if suffers(r, Narrow, http.MethodPut) && isUpload(r) && !f.crossNarrowLink(r) {
 			return
 		}
 		aboutVersions := r.URL.Query().Has("versions") || r.URL.Query().Has("versioning")
 		switch {
 		case f.has(Google) && f.serveAsGoogle(w, r):
+		case f.refusesConditions.Load() && r.Method == http.MethodPut && r.Header.Get("If-Match")+r.Header.Get("If-None-Match") != "":
+			refuse(w, http.StatusNotImplemented, minio.NotImplemented, "Not implemented")
+		case suffers(r, Holding, http.MethodPut) && isUpload(r), suffers(r, HoldingAll, http.MethodPut):
+			f.hold(r)
+			w.WriteHeader(http.StatusGatewayTimeout)
 		case f.has(Versionless) && aboutVersions:
 			refuse(w, http.StatusNotImplemented, minio.NotImplemented, "Not implemented")
 		case f.has(Locking) && r.Method == http.MethodPut && r.Header.Get("Content-MD5") == "":
@@ -110,6 +128,7 @@ func (s *Server) Front(t testing.TB, latency time.Duration) *Front {
 			refuse(w, http.StatusNotFound, minio.NoSuchBucket, "The specified bucket does not exist")
 		case suffers(r, Dropping, http.MethodPut):
 			_, _ = io.Copy(io.Discard, r.Body) // the sender notices if this fails
+			w.Header().Set("ETag", `"dropped"`)
 		default:
 			proxy.ServeHTTP(w, r)
 		}
@@ -120,6 +139,62 @@ func (s *Server) Front(t testing.TB, latency time.Duration) *Front {
 	})
 	f.URL = server.URL
 	return f
+}
+
+// Counts has these kinds of request beside the methods. A PUT is then one of a placeholder.
+const (
+	Upload  = "upload"
+	Listing = "listing"
+)
+
+// isUpload leaves out the few bytes that an archive writes first, to hold an object's place.
+func isUpload(r *http.Request) bool { return r.Method == http.MethodPut && r.ContentLength > 5 }
+
+func (f *Front) count(r *http.Request) {
+	kind := r.Method
+	switch {
+	case strings.Contains(r.URL.Path, "/."):
+		return
+	case isUpload(r):
+		kind = Upload
+	case r.Method == http.MethodGet && r.URL.RawQuery != "":
+		kind = Listing
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.counts[kind]++
+}
+
+// Counts gives the number of requests so far by kind, without those for a folder whose name starts with a dot.
+func (f *Front) Counts() map[string]int {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return maps.Clone(f.counts)
+}
+
+// RefuseConditions makes the bucket one that has no conditional writes, whatever its fault.
+func (f *Front) RefuseConditions() { f.refusesConditions.Store(true) }
+
+func (f *Front) hold(r *http.Request) {
+	body, _ := io.ReadAll(r.Body) // the bucket refuses a short one
+	late := r.Clone(context.Background())
+	late.Body = io.NopCloser(bytes.NewReader(body))
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.held = append(f.held, late)
+}
+
+// Deliver passes on the writes that were held, and gives the statuses of the bucket's answers.
+func (f *Front) Deliver() (statuses []int) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for _, r := range f.held {
+		answer := httptest.NewRecorder()
+		f.proxy.ServeHTTP(answer, r)
+		statuses = append(statuses, answer.Code)
+	}
+	f.held = nil
+	return statuses
 }
 
 // nameVersion gives a reply the header that the store would.

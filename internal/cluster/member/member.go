@@ -44,9 +44,10 @@ type Boot uint64
 // Member is one node of the cluster.
 type Member struct {
 	ID       ID     `cbor:"1,keyasint"`
-	Host     string `cbor:"2,keyasint"` // failure domain
-	PeerAddr string `cbor:"3,keyasint"` // host:port that other nodes dial
-	URL      string `cbor:"4,keyasint"` // where viewers and operators reach it
+	Host     string `cbor:"2,keyasint"`           // failure domain
+	PeerAddr string `cbor:"3,keyasint"`           // host:port that other nodes dial
+	URL      string `cbor:"4,keyasint"`           // where viewers and operators reach it
+	Zone     string `cbor:"5,keyasint,omitempty"` // a group of hosts that may fail together, or "" if the operator named none
 }
 
 // Set is a set of members, as a bitmap. The zero value is empty.

@@ -15,10 +15,11 @@ const (
 	Version7
 	Version8
 	Version9
+	Version10
 
-	// Previous is the version of 0.4, the oldest that may run beside this program.
+	// Previous is the version of the last release, the only other that may run beside this program.
 	// Data of every version is read.
-	Previous = Version4
+	Previous = Version9
 	// Newest is the version of this program.
-	Newest = Version9
+	Newest = Version10
 )

@@ -9,12 +9,12 @@ import (
 	"io"
 	"net"
 	"os"
-	"syscall"
 	"time"
 
 	"golang.org/x/time/rate"
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
+	"github.com/wick-cluster/wick/internal/tcp"
 )
 
 // The protocols on the port, as ALPN names. The number is the wire format's version.
@@ -40,8 +40,13 @@ const (
 )
 
 func dialTCP(ctx context.Context, to member.Member) (net.Conn, error) {
-	dialer := net.Dialer{Timeout: dialTimeout, KeepAlive: keepAlive}
-	return dialer.DialContext(ctx, "tcp", to.PeerAddr)
+	return dialOn(tcp.Default)(ctx, to)
+}
+
+func dialOn(stack tcp.Stack) func(context.Context, member.Member) (net.Conn, error) {
+	return func(ctx context.Context, to member.Member) (net.Conn, error) {
+		return stack.Dial(ctx, &net.Dialer{Timeout: dialTimeout, KeepAlive: keepAlive}, to.PeerAddr)
+	}
 }
 
 // open connects to a node, through a go-between if one is named, and checks that it is that node
@@ -88,15 +93,6 @@ func (n *Network) Accepts(ctx context.Context, id member.ID) bool {
 		raw.Close()
 	}
 	return err == nil || n.link(id).path().via != member.None
-}
-
-// Refuses reports whether the node's machine answers that nothing listens on its port.
-func (n *Network) Refuses(ctx context.Context, id member.ID) bool {
-	raw, err := n.reach(ctx, id, member.None, messageAckTimeout)
-	if err == nil {
-		raw.Close()
-	}
-	return errors.Is(err, syscall.ECONNREFUSED)
 }
 
 // secure closes raw if it fails.

@@ -49,6 +49,9 @@ func (l *link) dial(ctx context.Context, proto string) (*tls.Conn, error) {
 		conn, err := l.net.open(attempt, l.id, p.via, proto)
 		release()
 		cancel()
+		if p.via == member.None {
+			l.noteDial(began, err)
+		}
 		switch {
 		case err == nil:
 			if p.via == member.None {

@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"math/big"
+	"net/url"
 	"slices"
 	"time"
 
@@ -65,6 +66,8 @@ type Credential struct {
 	Authority Authority
 	Key       ed25519.PrivateKey
 	Chain     [][]byte // DER certificates, the holder's own first
+	// Outgoing is set while the cluster moves to the Authority: see rotation.go.
+	Outgoing []CrossCertificate
 }
 
 // NewKey draws a private key.
@@ -83,9 +86,19 @@ func (s Secret) authorityKey() ed25519.PrivateKey {
 func (s Secret) Authority() Authority { return Authority(publicOf(s.authorityKey())) }
 
 // Issue draws a key for a member or the operator, and has the secret's authority sign it.
-func (s Secret) Issue(id member.ID) Credential {
-	key := NewKey()
-	certificate := sign(signerTemplate(id.String()), publicOf(key), authorityName, s.authorityKey())
+func (s Secret) Issue(id member.ID) Credential { return s.IssueForJoin(id, "") }
+
+// joinScheme begins the URI by which a member's certificate names its join. A subject could not, since every
+// certificate that the member signs must repeat that.
+const joinScheme = "wick-join"
+
+// IssueForJoin is Issue for a member whose join has a name, which tells it from others that have had its id.
+func (s Secret) IssueForJoin(id member.ID, join string) Credential {
+	key, terms := NewKey(), signerTemplate(id.String())
+	if join != "" {
+		terms.URIs = []*url.URL{{Scheme: joinScheme, Opaque: join}}
+	}
+	certificate := sign(terms, publicOf(key), authorityName, s.authorityKey())
 	return Credential{Authority: s.Authority(), Key: key, Chain: [][]byte{certificate.Raw}}
 }
 
@@ -144,17 +157,19 @@ func (n *Network) CertifyWorker(w Worker, key ed25519.PublicKey) ([][]byte, erro
 	if w.ID.Role() != member.RoleWorker || len(key) != ed25519.PublicKeySize {
 		return nil, errors.New("a worker's certificate needs a worker's id and an Ed25519 key")
 	}
-	own := n.trust.Load().credential
+	own := n.trust.Load().inForce()
 	terms := template(w.ID.String())
 	terms.Subject.SerialNumber = hex.EncodeToString([]byte(w.Grant))
 	terms.NotAfter = w.Expires
-	return append([][]byte{sign(terms, key, n.self.String(), own.Key).Raw}, own.Chain...), nil
+	return own.crossSigned(append([][]byte{sign(terms, key, n.self.String(), own.Key).Raw}, own.Chain...)), nil
 }
 
 // identity is what a chain says about its holder. The zero value is an anonymous caller's.
 type identity struct {
-	id        member.ID
-	authority Authority
+	id member.ID
+	// authority has signed for the holder. The root by which it was accepted is another if that has cross-signed it.
+	authority, root Authority
+	join            string // of the member, or of a worker's signer
 
 	// These are a worker's only.
 	signer  member.ID
@@ -164,10 +179,13 @@ type identity struct {
 
 // identify reads a chain whose signatures are good, and checks that each signer had the right to sign.
 func identify(chain []*x509.Certificate) (identity, error) {
-	holder := identity{authority: Authority(chain[len(chain)-1].PublicKey.(ed25519.PublicKey))}
+	holder := identity{root: authorityOf(chain[len(chain)-1])}
 	for _, certificate := range slices.Backward(chain) {
 		name := certificate.Subject.CommonName
 		if name == certificate.Issuer.CommonName {
+			if holder.id == member.None {
+				holder.authority = authorityOf(certificate)
+			}
 			continue
 		}
 		id, err := member.ParseAnyID(name)
@@ -179,11 +197,34 @@ func identify(chain []*x509.Certificate) (identity, error) {
 		if !byAuthority && !byMemberForWorker {
 			return identity{}, fmt.Errorf("%s may not sign for %s", holder.id, id)
 		}
+		if byAuthority {
+			holder.join = joinOf(certificate)
+		}
 		holder.signer, holder.id = holder.id, id
 	}
 	grant, err := hex.DecodeString(chain[0].Subject.SerialNumber)
 	holder.grant, holder.expires = string(grant), chain[0].NotAfter
 	return holder, err
+}
+
+func joinOf(certificate *x509.Certificate) string {
+	if len(certificate.URIs) == 1 && certificate.URIs[0].Scheme == joinScheme {
+		return certificate.URIs[0].Opaque
+	}
+	return ""
+}
+
+// Join is the name in this member's certificate, or "".
+func (n *Network) Join() string {
+	certificate, _ := x509.ParseCertificate(n.trust.Load().credential.Chain[0]) // Listen has checked it
+	return joinOf(certificate)
+}
+
+// authorityOf is zero for a key of another kind.
+func authorityOf(certificate *x509.Certificate) (a Authority) {
+	key, _ := certificate.PublicKey.(ed25519.PublicKey)
+	copy(a[:], key)
+	return a
 }
 
 // remoteOf is who is at the other end of a handshake.

@@ -46,6 +46,7 @@ type link struct {
 	answers  chan answer
 	quickest atomic.Int64 // the time.Duration of the quickest direct handshake, or 0
 	futile   uint64       // probes in a row that got no answer; the probing goroutine's own
+	wanted   atomic.Bool  // as a go-between, since the last direct dial ended
 
 	mu          sync.Mutex
 	queue       []message

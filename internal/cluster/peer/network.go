@@ -4,7 +4,7 @@
 // (Do, Call) carries calls and segments. The two never share a connection, so a segment in transit can't delay a
 // heartbeat. If the direct path between two members dies, both kinds take a detour through a third node.
 //
-//	who is calling, and what it may do   identity.go, trust.go, access.go
+//	who is calling, and what it may do   identity.go, trust.go, rotation.go, access.go
 //	messages                             message.go, link.go, stream.go
 //	HTTP                                 request.go, call.go, http.go
 //	detours                              probe.go, detour.go, tunnel.go
@@ -23,6 +23,7 @@ import (
 	"sync/atomic"
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
+	"github.com/wick-cluster/wick/internal/tcp"
 )
 
 // ErrUnknownMember means that the address book has no entry for a node.
@@ -35,6 +36,8 @@ type Config struct {
 	Log        *slog.Logger
 	// Operator, if set, serves OperatorRoot from the first connection on.
 	Operator http.Handler
+	// Stack opens the sockets. Nil means tcp.Default.
+	Stack tcp.Stack
 	// Listener, if set, accepts the connections under TLS, in place of a socket on Listen.
 	Listener net.Listener
 	// Dial opens the connection under TLS. Nil means plain TCP to the member's PeerAddr.
@@ -49,6 +52,7 @@ type Network struct {
 	listener net.Listener                    // nil at a worker
 	book     atomic.Pointer[[]member.Member] // sorted by id
 	others   atomic.Pointer[[]member.Member] // see Introduce
+	former   atomic.Pointer[[]member.Member]
 	handlers [1 << 8]atomic.Pointer[handler]
 	calls    *calls
 	tunnels  atomic.Int32 // of others, through this node
@@ -60,6 +64,7 @@ type Network struct {
 	openings       sync.Map // a set of opening
 	workerChannels [1 << 8]atomic.Bool
 	lateness       lateness
+	congestion     congestion
 	tellRemoved    atomic.Pointer[func(member.ID)]
 
 	workerLinks   sync.Mutex // orders a worker's new stream against the end of its last
@@ -81,9 +86,9 @@ func Listen(cfg Config) (*Network, error) {
 	if err != nil {
 		return nil, fmt.Errorf("check the certificate: %w", err)
 	}
-	listener := cfg.Listener
+	listener, stack := cfg.Listener, cmp.Or(cfg.Stack, tcp.Default)
 	if listener == nil && self.Role() == member.RoleMember {
-		listener, err = (&net.ListenConfig{KeepAlive: keepAlive}).Listen(context.Background(), "tcp", cfg.Listen)
+		listener, err = stack.Listen(context.Background(), &net.ListenConfig{KeepAlive: keepAlive}, cfg.Listen)
 		if err != nil {
 			return nil, fmt.Errorf("listen for peers: %w", err)
 		}
@@ -96,13 +101,15 @@ func Listen(cfg Config) (*Network, error) {
 		links:    map[member.ID]*link{},
 	}
 	if n.dialTCP == nil {
-		n.dialTCP = dialTCP
+		n.dialTCP = dialOn(stack)
 	}
 	n.ctx, n.stop = context.WithCancel(context.Background())
+	n.congestion.timing = make(chan struct{}, 1)
 	n.trust.Store(&trustState{})
 	n.changeTrust(func(t *trustState) { t.credential, t.shown = cfg.Credential, cfg.Credential.forProcess(self) })
 	n.SetMembers(nil)
 	n.Introduce(nil)
+	n.IntroduceFormer(nil)
 	n.Handle(probes, n.receiveProbe)
 	n.calls = newCalls(n)
 	if cfg.Operator != nil {
@@ -170,12 +177,15 @@ func (n *Network) SetMembers(members []member.Member) {
 // out of the address book. The slice must not be modified afterwards.
 func (n *Network) Introduce(others []member.Member) { n.others.Store(&others) }
 
+// IntroduceFormer is Introduce for nodes that are no members any more. The two lists are kept apart.
+func (n *Network) IntroduceFormer(former []member.Member) { n.former.Store(&former) }
+
 // address finds where to dial a node.
 func (n *Network) address(id member.ID) (member.Member, bool) {
 	if m, ok := n.Member(id); ok {
 		return m, true
 	}
-	for _, m := range *n.others.Load() {
+	for _, m := range slices.Concat(*n.others.Load(), *n.former.Load()) {
 		if m.ID == id {
 			return m, true
 		}

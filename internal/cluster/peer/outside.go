@@ -8,19 +8,18 @@ import (
 	"github.com/wick-cluster/wick/internal/cluster/member"
 )
 
-// DialAsOperator opens a connection to a node's Mux for a command that has the cluster's secret. The node's
-// certificate may be from the secret's authority, or one of the others.
-func DialAsOperator(ctx context.Context, secret Secret, to member.Member, others ...Authority) (net.Conn, error) {
-	return dialMux(ctx, operatorsTLS(secret, others), to)
+// DialAsOperator opens a connection to a node's Mux for a command that has the operator's credential.
+func DialAsOperator(ctx context.Context, operator Credential, to member.Member) (net.Conn, error) {
+	return dialMux(ctx, operatorsTLS(operator), to)
 }
 
 // DialAsOperatorThrough is DialAsOperator for a command that can reach only another member, which acts as a go-between.
-func DialAsOperatorThrough(ctx context.Context, secret Secret, via member.Member, to member.ID, others ...Authority) (net.Conn, error) {
+func DialAsOperatorThrough(ctx context.Context, operator Credential, via member.Member, to member.ID) (net.Conn, error) {
 	raw, err := dialTCP(ctx, via)
 	if err != nil {
 		return nil, err
 	}
-	config := operatorsTLS(secret, others)
+	config := operatorsTLS(operator)
 	conn, err := secure(ctx, config, raw, via.ID, protoTunnel)
 	if err != nil {
 		return nil, err
@@ -32,9 +31,8 @@ func DialAsOperatorThrough(ctx context.Context, secret Secret, via member.Member
 	return openMux(ctx, config, raw, to)
 }
 
-func operatorsTLS(secret Secret, others []Authority) *tls.Config {
-	shown := secret.Issue(member.Operator).forProcess(member.Operator)
-	return newTLSConfig(append([]Authority{secret.Authority()}, others...), shown)
+func operatorsTLS(c Credential) *tls.Config {
+	return newTLSConfig(append(c.OutgoingAuthorities(), c.Authority), tls.Certificate{Certificate: c.crossSigned(c.Chain), PrivateKey: c.Key})
 }
 
 // DialAnonymously opens a connection to a node's Mux without a certificate. The node must prove that one

@@ -15,6 +15,7 @@ import (
 // pings the peer directly, and then asks third nodes, the go-betweens, to ping it too. If only their pings are
 // answered, the peer is well and the direct path is dead, so the link takes a detour through a go-between
 // (detour.go). A peer that is paused, overloaded or lost answers neither kind, and costs only a few small messages.
+// On a network that is full, congestion.go keeps probes from adding to it.
 
 const (
 	// How long a node may be silent after a Send, a SendSoon and a request. The first two
@@ -78,7 +79,7 @@ func (n *Network) receiveProbe(from member.ID, body []byte) {
 		n.link(from).answered(answer{true, via})
 	case kind == kindPong && via == member.None: // a detour is one hop, so only a direct path is of use
 		n.sendProbe(node, probe{kind: kindReached, node: from})
-	case kind == kindPingFor && n.link(node).path().via == member.None:
+	case kind == kindPingFor && n.mayProbe(node, &n.congestion.relayed):
 		n.sendProbe(node, probe{kind: kindPing, node: from})
 	case kind == kindReached:
 		n.link(node).answered(answer{via: from})
@@ -150,7 +151,7 @@ func (l *link) findPath() {
 		l.futile = 0
 	default:
 		// One lost packet or one large message can hold a pong up. A new connection is behind neither.
-		_, worksDirectly := l.timeHandshake(l.net.ctx, member.None, max(l.fairHandshake(a.via), 3*took))
+		_, worksDirectly := l.timeHandshake(l.net.ctx, member.None, max(l.fairHandshake(a.via), l.slowHandshake(a.via), 3*took))
 		switch {
 		case worksDirectly:
 			l.reroute(from, member.None, began)
@@ -210,6 +211,8 @@ func (l *link) probe() (a answer, took time.Duration, ok bool) {
 		if round > 0 {
 			for _, via := range l.goBetweens(asked) {
 				asked = append(asked, via)
+				goBetween := l.net.link(via)
+				goBetween.wanted.Store(goBetween.writable() == nil)
 				l.net.sendProbe(via, probe{kind: kindPingFor, node: l.id})
 			}
 		}
@@ -253,7 +256,7 @@ func (l *link) goBetweens(asked []member.ID) []member.ID {
 func (l *link) onHostsBut(hosts []string, asked []member.ID) (chosen []member.ID) {
 	n := l.net
 	consider := func(m member.Member) {
-		if m.ID != n.self && m.ID != l.id && !slices.Contains(hosts, m.Host) && !slices.Contains(asked, m.ID) && n.link(m.ID).path().via == member.None {
+		if m.ID != n.self && m.ID != l.id && !slices.Contains(hosts, m.Host) && !slices.Contains(asked, m.ID) && n.mayProbe(m.ID, &n.congestion.own) {
 			chosen, hosts = append(chosen, m.ID), append(hosts, m.Host)
 		}
 	}
@@ -279,6 +282,9 @@ func (l *link) timeHandshake(ctx context.Context, via member.ID, within time.Dur
 	conn, err := l.net.open(ctx, l.id, via, protoTunnel)
 	if err == nil {
 		conn.NetConn().Close()
+	}
+	if err == nil && via == member.None {
+		l.noteDial(began, nil)
 	}
 	return time.Since(began), err == nil
 }

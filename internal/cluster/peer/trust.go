@@ -16,10 +16,19 @@ import (
 
 // Trust is what the cluster has decided about certificates.
 type Trust struct {
-	// Authorities are trusted beside the credential's own, while the cluster moves from one to another.
+	// Authorities are trusted beside the credential's. Only a worker has any, since it has no cluster file.
 	Authorities []Authority
+	// Ended authorities count for nothing, whatever the credential says.
+	Ended []Authority
 	// Removed nodes have an anonymous caller's rights, once they have left the address book too.
 	Removed member.Set
+	// ReplacedJoins names the removed machines whose ids others have now. They get no connection.
+	ReplacedJoins []string
+}
+
+func (t Trust) equals(other Trust) bool {
+	return slices.Equal(t.Authorities, other.Authorities) && slices.Equal(t.Ended, other.Ended) &&
+		slices.Equal(t.Removed, other.Removed) && slices.Equal(t.ReplacedJoins, other.ReplacedJoins)
 }
 
 // trustState is replaced whole, and never modified.
@@ -60,20 +69,30 @@ func (n *Network) changeTrust(change func(*trustState)) {
 	defer n.changingTrust.Unlock()
 	next := *n.trust.Load()
 	change(&next)
-	next.tls = newTLSConfig(next.authorities(), next.shown)
+	shown := next.shown
+	shown.Certificate = next.inForce().crossSigned(shown.Certificate)
+	next.tls = newTLSConfig(next.authorities(), shown)
 	next.tls.VerifyConnection = n.judgeHandshake // which judges resumed sessions too
 	next.tls.ClientSessionCache = tls.NewLRUClientSessionCache(resumedPeers)
 	n.trust.Store(&next)
 }
 
+func (t *trustState) inForce() Credential { return t.credential.withoutEnded(t.Ended) }
+
 func (t *trustState) authorities() []Authority {
-	return append([]Authority{t.credential.Authority}, t.Authorities...)
+	all := slices.Concat([]Authority{t.credential.Authority}, t.credential.OutgoingAuthorities(), t.Authorities)
+	return slices.DeleteFunc(all, func(a Authority) bool { return slices.Contains(t.Ended, a) })
+}
+
+// accepts goes by the root too, since a node on an old file knows no other.
+func (t *trustState) accepts(remote identity) bool {
+	trusted := t.authorities()
+	return slices.Contains(trusted, remote.authority) || slices.Contains(trusted, remote.root)
 }
 
 // SetTrust replaces what the cluster has decided, and closes the connections that this ends.
 func (n *Network) SetTrust(trust Trust) {
-	old := n.trust.Load()
-	if !slices.Equal(old.Authorities, trust.Authorities) || !slices.Equal(old.Removed, trust.Removed) {
+	if !n.trust.Load().equals(trust) {
 		n.changeTrust(func(t *trustState) { t.Trust = trust })
 	}
 	n.Recheck()
@@ -124,8 +143,10 @@ func (n *Network) judge(remote identity) error {
 	switch {
 	case remote.id == member.None:
 		return nil
-	case !slices.Contains(trust.authorities(), remote.authority):
+	case !trust.accepts(remote):
 		return errors.New("its authority has been replaced")
+	case slices.Contains(trust.ReplacedJoins, remote.join):
+		return errors.New("its machine was removed, and another has the id")
 	case remote.id.Role() != member.RoleWorker:
 		return nil
 	case n.wasRemoved(remote.signer):

@@ -93,7 +93,9 @@ func TestEachRoleReachesOnlyItsRoutes(t *testing.T) {
 	g := newGuarded(t)
 	assert.Equal(t, memberRoutes, g.routesOf(g.start(g.secret.Issue(2))))
 	assert.Equal(t, workerRoutes, g.routesOf(g.worker(g.Network)))
-	assert.Equal(t, operatorRoutes, routesOver(func(ctx context.Context) (net.Conn, error) { return DialAsOperator(ctx, g.secret, g.at) }))
+	assert.Equal(t, operatorRoutes, routesOver(func(ctx context.Context) (net.Conn, error) {
+		return DialAsOperator(ctx, g.secret.Issue(member.Operator), g.at)
+	}))
 	assert.Equal(t, anonymousRoutes, routesOver(func(ctx context.Context) (net.Conn, error) { return DialAnonymously(ctx, g.at, g.Authority()) }))
 	assert.Empty(t, routesOver(func(ctx context.Context) (net.Conn, error) {
 		return DialAnonymously(ctx, g.at, NewSecret().Authority())
@@ -124,7 +126,7 @@ func TestAMemberAnswersUnderNoOtherHostName(t *testing.T) {
 	key := NewKey()
 	renamed := Credential{Key: key, Chain: append([][]byte{sign(terms, publicOf(key), "n2", own.Key).Raw}, own.Chain...)}
 	g.changeTrust(func(t *trustState) { t.shown = renamed.forProcess(member.Operator) })
-	_, err := DialAsOperator(t.Context(), g.secret, g.at)
+	_, err := DialAsOperator(t.Context(), g.secret.Issue(member.Operator), g.at)
 	require.ErrorContains(t, err, "n2 answers in the place of n1")
 }
 
@@ -151,6 +153,19 @@ func TestARemovedNodeAndItsWorkersLoseTheirRights(t *testing.T) {
 	leaver.Handle(Raft, func(_ member.ID, msg []byte) { outcome <- string(msg) })
 	leaver.Send(1, Raft, nil)
 	require.Equal(t, "told", <-outcome)
+}
+
+func TestARemovedMachineIsToldFromTheOneThatHasItsIDNow(t *testing.T) {
+	g := newGuarded(t)
+	earlier, later := g.start(g.secret.IssueForJoin(2, "EARLIER")), g.start(g.secret.IssueForJoin(2, "LATER"))
+	worker := g.worker(earlier)
+	require.Equal(t, "EARLIER", earlier.Join())
+	require.Equal(t, memberRoutes, g.routesOf(earlier))
+	g.SetTrust(Trust{ReplacedJoins: []string{"EARLIER"}})
+	require.Empty(t, g.routesOf(earlier))
+	require.Empty(t, g.routesOf(worker))
+	require.Equal(t, memberRoutes, g.routesOf(later))
+	require.Equal(t, workerRoutes, g.routesOf(g.worker(later)))
 }
 
 func TestAWorkerEndsWithItsGrantOrItsTime(t *testing.T) {

@@ -74,6 +74,6 @@ func TestRemovedNodesConfirmNoOldFolderAfterTheClusterShrank(t *testing.T) {
 	simulateRunning(t, 1, 5, func(s *sim) {
 		s.returnWithTheRemoved(0, 4, 5)
 		passes := passesBarrier(s.node(1))
-		known.Bug(t, "Should be false", func(t require.TestingT) { require.False(t, passes) })
+		known.Limit(t, "Should be false", func(t require.TestingT) { require.False(t, passes) })
 	})
 }

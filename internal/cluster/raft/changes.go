@@ -83,6 +83,14 @@ func (n *Node) AddMember(ctx context.Context, m member.Member) error {
 	})
 }
 
+// SetZones puts hosts in zones, in one entry. It changes no vote.
+func (n *Node) SetZones(ctx context.Context, zoneOfHost map[string]string) error {
+	return n.changeMembers(ctx, func(l *leader, done func(any, error)) error {
+		r := l.membership()
+		return l.proposeMembership(member.InZones(r.Members, zoneOfHost), r.Joining, done)
+	})
+}
+
 // RemoveMember removes a node, unless that would leave no majority of the rest that can commit. Asked
 // to remove itself, the leader resigns and returns ErrNotLeader: ask its successor.
 func (n *Node) RemoveMember(ctx context.Context, id member.ID) error {

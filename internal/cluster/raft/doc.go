@@ -18,10 +18,10 @@
 // # Where to read
 //
 //	the API                    node.go, leadership.go, barrier.go, changes.go
-//	driving the library        replica.go, follow.go, tail.go, writer.go, applier.go
-//	elections                  election.go, standby.go, storm.go
-//	leading                    leader.go, fanout.go, pace.go, relay.go
-//	slow nodes                 health.go, leadercheck.go, dialcheck.go
+//	driving the library        replica.go, follow.go, tail.go, writer.go, applier.go, compact.go
+//	elections                  election.go, outwait.go, standby.go, storm.go
+//	leading                    leader.go, stay.go, fanout.go, pace.go, relay.go
+//	slow nodes                 health.go, leadercheck.go, handover.go, dialcheck.go
 //	restarts and catching up   rejoin.go, readmit.go, handshake.go, copy.go
 //	lost and outdated disks    found.go, history.go, stale.go, diverge.go
 //	every timeout              timing.go

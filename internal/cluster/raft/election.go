@@ -30,20 +30,28 @@ type election struct {
 	scouting       bool      // it has asked the standbys, and stands at standAt unless they object
 	queuedBehindAt time.Time // when it last queued behind a candidate
 
+	incarnation uint64 // drawn anew whenever the node may have helped another to forget a vote; see outwait.go
+
 	leaderCheck *leaderCheck // nil unless this node is a monitor
 	chosen      monitorChoice
 	ousting     ousting
 	storm       storm
+	slowness
 }
 
 // campaign is one attempt to be elected: pre-votes first, and then votes.
 type campaign struct {
 	request  *message
 	answered map[member.ID]bool
-	granted  int
+	grants   map[member.ID]grant
+	preVotes map[member.ID]grant // in the round of votes, the grants of the round before
+	refused  bool                // by some voter
+	outwaits bool                // see outwait.go
+	openedAt time.Time
 	endsAt   time.Time
 	resendAt time.Time
 
+	giver     member.ID // a slow voter that sends its entries, so that its refusals will pass
 	better    member.ID // the refuser with the longest log, and of those the first in line
 	betterLog wal.Position
 	handOffAt time.Time
@@ -61,6 +69,9 @@ const nobody = -1
 func (r *replica) queueBehind(turn int) { r.queueAfter(turn, r.patience()) }
 
 func (r *replica) queueAfter(turn int, wait time.Duration) {
+	if r.slow() {
+		wait += r.patience()
+	}
 	n := len(r.membership().Members)
 	ahead := (r.turn() + n - 1 - turn%n) % n
 	r.standAt, r.waitsFor, r.scouting = r.now.Add(wait+time.Duration(ahead)*turnGap), member.None, false
@@ -87,7 +98,6 @@ func (r *replica) follow(leader member.ID) {
 		r.greetAt = r.now.Add(time.Second + time.Duration(min(r.turn(), standbys))*2*heartbeat)
 	}
 	r.storm.noteLeader(r.now, r.state.Term)
-	r.chooseMonitors(leader)
 	r.setLeader(leader, r.state.Term)
 }
 
@@ -107,7 +117,8 @@ func (r *replica) loyal() bool {
 
 // overslept is called when the node itself was paused or starved. Its peers may have been too,
 // and what they sent may still be on its way in, so their silence means nothing yet.
-func (r *replica) overslept() {
+func (r *replica) overslept(length time.Duration) {
+	r.notePause(length)
 	r.giveUpAt = latest(r.giveUpAt, r.now.Add(2*heartbeat))
 	if r.leading != nil {
 		r.leading.excuse(r.now.Add(2 * heartbeat))
@@ -174,18 +185,26 @@ func (r *replica) stand(turn int) {
 	_ = r.raft.Campaign() // it fails for no reason that applies here
 	r.processReady()
 	r.open(&message{Kind: kindPreVote, Term: r.state.Term + 1, At: r.tail.last(), Turn: turn}, r.patience())
-	r.count(r.self)
+	r.count(r.self, r.incarnation)
 }
 
 func (r *replica) open(request *message, life time.Duration) {
 	request.Index = r.membership().version()
-	r.campaign = &campaign{request: request, answered: map[member.ID]bool{}, endsAt: r.now.Add(life)}
+	r.campaign = &campaign{
+		request: request, answered: map[member.ID]bool{}, grants: map[member.ID]grant{},
+		openedAt: r.now, endsAt: r.now.Add(life),
+	}
 	r.requestVotes()
 }
 
 // requestVotes asks the voters that have not answered.
 func (r *replica) requestVotes() {
 	c, membership := r.campaign, r.membership()
+	r.outwait(c)
+	if c.outwaits {
+		r.remind(c)
+		return
+	}
 	c.resendAt = r.now.Add(heartbeat)
 	tooFewAnswer := r.unheard || !r.failedAt.IsZero()
 	c.request.Reject = tooFewAnswer && c.request.Kind == kindPreVote
@@ -198,6 +217,8 @@ func (r *replica) onCandidate(from member.ID, m *message) {
 	outdated := m.Index < r.membership().version()
 	if outdated {
 		r.onWho(from, m)
+	} else if r.leading != nil {
+		r.leading.handOver(from, m)
 	}
 	if r.loyal() {
 		return
@@ -210,7 +231,7 @@ func (r *replica) onCandidate(from member.ID, m *message) {
 		r.loseLeader()
 	}
 	_ = r.raft.ForgetLeader() // as for Campaign
-	ballot := &message{Kind: answerKind, Term: r.state.Term, Reject: true}
+	ballot := &message{Kind: answerKind, Term: r.state.Term, Reject: true, Boot: r.incarnation}
 	if !outdated && !m.At.Before(r.bestLog) {
 		answer := r.step(&pb.Message{Type: &kind, From: new(uint64(from)), Term: &m.Term, Index: &m.At.Index, LogTerm: &m.At.Term})
 		if answer != nil {
@@ -218,23 +239,30 @@ func (r *replica) onCandidate(from member.ID, m *message) {
 		}
 	}
 	ballot.At = r.tail.last()
+	if !outdated {
+		r.giveEntries(from, m)
+	}
 	r.reply(from, ballot)
 	r.makeWay(from, m, !ballot.Reject)
 }
 
 // makeWay decides how long the node leaves a candidate alone.
 func (r *replica) makeWay(from member.ID, m *message, granted bool) {
+	if m.New && granted {
+		r.holdFor(from, m)
+		return
+	}
 	// Candidates that can't hear a majority stand again and again, and must not hold the line up. Only
-	// a node that has failed too waits for them, and for no longer than a whole line takes.
+	// a node that has failed or paused too waits for them, and for no longer than a whole line takes.
 	wholeLine := time.Duration(len(r.membership().Members)) * (r.patience() + turnGap)
-	if m.Reject && r.now.Sub(r.failedAt) > wholeLine {
+	if m.Reject && r.now.Sub(latest(r.failedAt, r.lapsedAt)) > wholeLine {
 		if r.waitsFor == from {
 			r.queueAfter(m.Turn, 0)
 		}
 		return
 	}
 	// Of two nodes that ask for pre-votes at once, the one that should win goes on.
-	if granted && r.yieldsPreVote(from, m) {
+	if granted && r.yieldsPreVote(from, m) && !r.keepsItsLead(m) {
 		r.campaign = nil
 	}
 	if m.Kind == kindPreVote && r.waitsFor == from && r.now.Sub(r.queuedBehindAt) < r.patience() {
@@ -268,14 +296,15 @@ func (r *replica) onBallot(from member.ID, m *message) {
 		r.raiseTerm(m.Term)
 	}
 	c := r.campaign
-	if c == nil || m.Kind != c.request.Kind+1 || c.answered[from] || !r.membership().votes(from) {
+	if c == nil || m.Kind != c.request.Kind+1 || !r.membership().votes(from) {
 		return
 	}
 	switch {
 	case !m.Reject && m.Term == c.request.Term:
-		r.count(from)
+		r.count(from, m.Boot)
+	case c.answered[from], from == c.giver:
 	case m.Reject && c.request.At.Before(m.At):
-		c.answered[from] = true
+		c.answered[from], c.refused = true, true
 		winsTie := c.betterLog == m.At && shuffle(r.state.Term, from) < shuffle(r.state.Term, c.better)
 		bestSoFar := c.betterLog.Before(m.At) || winsTie
 		if c.request.Kind == kindPreVote && !r.sharesTheTrouble(from) && bestSoFar {
@@ -285,24 +314,27 @@ func (r *replica) onBallot(from member.ID, m *message) {
 			c.better, c.betterLog = from, m.At
 		}
 	case m.Reject && m.Term == c.request.Term:
-		c.answered[from] = true
+		c.answered[from], c.refused = true, true
 		// It voted for another. The term may be split, and then holding on only delays the next.
 		c.endsAt = earliest(c.endsAt, r.now.Add(r.patience()))
 	}
 }
 
 // count adds a voter's grant to the campaign.
-func (r *replica) count(from member.ID) {
-	c := r.campaign
-	c.answered[from] = true
-	c.granted++
+func (r *replica) count(from member.ID, incarnation uint64) {
+	c, majority := r.campaign, r.membership().majority()
+	c.answered[from], c.grants[from] = true, grant{incarnation, r.now}
 	// The clock is read afresh: the process may have been paused since r.now.
-	if c.granted < r.membership().majority() || !c.answered[r.self] || time.Now().After(c.endsAt) {
+	if len(c.grants) < majority || !c.answered[r.self] || time.Now().After(c.endsAt) {
 		return
 	}
 	term := c.request.Term
 	if c.request.Kind == kindVote {
 		r.campaign = nil
+		if !c.votesHold(majority) { // those who came late are awake now, so a new campaign may be quick
+			r.standAt, r.scouting = r.now, true
+			return
+		}
 		r.fromQuorum(pb.MsgVoteResp, term, 0)
 		r.lead()
 		return
@@ -311,18 +343,20 @@ func (r *replica) count(from member.ID) {
 	r.log.Debug("asking for votes", "epoch", term)
 	r.fromQuorum(pb.MsgPreVoteResp, term, 0)
 	r.open(&message{Kind: kindVote, Term: term, At: r.tail.last(), Turn: r.turn()}, campaignLife)
-	c = r.campaign
+	r.campaign.preVotes, c = c.grants, r.campaign
 	r.write(write{then: func() {
 		r.call(0, func(now *replica) {
 			if now == r && r.campaign == c {
-				r.count(r.self)
+				r.count(r.self, r.incarnation)
 			}
 		})
 	}})
 }
 
-func (r *replica) onHandOff(m *message) {
-	if r.campaign == nil && !r.loyal() {
+func (r *replica) onHandOff(from member.ID, m *message) {
+	if len(m.Entries) > 0 {
+		r.takeGift(from, m)
+	} else if r.campaign == nil && !r.loyal() {
 		r.raiseTerm(m.Term)
 		r.loseLeader()
 		r.stand(m.Turn)

@@ -37,11 +37,13 @@ type follower struct {
 	stamp          stamp // the latest that it echoed
 	rewoundAt      stamp // refusals of appends sent before this are stale
 	heardAt        time.Time
+	noticedAt      time.Time // when it last sent anything, while it was released
 	sentAt         time.Time
 	readmitAskedAt time.Time // when it last asked to be readmitted
 
 	health health
 
+	absentAt time.Time // when it had last been silent for too long to be a monitor
 	pingedAt time.Time // if it is a monitor
 	shutOut  bool      // it says that it can't dial the leader
 
@@ -67,6 +69,7 @@ type fanOut struct {
 	probedAt   stamp // when the prompt followers were last sent something for a barrier
 	reviewed   uint64
 	commitTime time.Duration
+	pace       logPace
 }
 
 // span is the entries after one index and through another.
@@ -78,6 +81,9 @@ func (l *leader) onAck(f *follower, m *message) {
 		return
 	}
 	l.recount = true
+	if !f.heardAt.IsZero() && !f.answers(l.now) { // it was sent no entries meanwhile, and may soon pause again
+		l.sendAt = l.now
+	}
 	f.heardAt, f.stamp, f.applied = l.now, max(f.stamp, m.Stamp), m.Applied
 	if m.Index > 0 { // a follower whose disk is busy first sends an ack without one
 		f.health.noteSynced(l.now, l.timeOf(m.Stamp))
@@ -121,6 +127,7 @@ func (l *leader) review() {
 		}
 	}
 	l.examine()
+	l.replaceAbsentMonitors()
 	l.choosePrompt()
 	l.reroute()
 }
@@ -173,6 +180,10 @@ func (l *leader) replicateTo(g *group, w *sweep) {
 		beat = beat || !l.now.Before(f.sentAt.Add(heartbeat))
 	}
 	for _, f := range g.followers {
+		if l.releases(f) {
+			l.ping(f, w)
+			continue
+		}
 		direct := g.direct(f, l.now)
 		s := l.unsent(f)
 		size := l.tail.bytes(s.after, s.through)
@@ -230,7 +241,7 @@ func (l *leader) encodeAppend(s span, w *sweep) []byte {
 	if w.encoded[s] == nil {
 		w.encoded[s] = l.encode(message{
 			Kind: kindAppend, Term: l.state.Term, Stamp: w.stamp, Index: l.state.Commit, Applied: l.applied.get(),
-			At: l.tail.at(s.after), Entries: l.tail.slice(s.after, s.through), Nonce: l.membership().version(),
+			At: l.tail.at(s.after), Entries: l.tail.slice(s.after, s.through), Nonce: l.membership().version(), Nodes: l.namedMonitors,
 		})
 	}
 	return w.encoded[s]

@@ -115,6 +115,28 @@ func TestRelaysSpareTheLeaderAndMayDie(t *testing.T) {
 	})
 }
 
+func TestAFastLogGoesThroughRelaysThoughEachNodeHasAHostOfItsOwn(t *testing.T) {
+	const nodes, fast, slow = 25, 4 << 10, 1 << 10
+	var ids []member.ID
+	for i := range member.ID(nodes) {
+		ids = append(ids, 1+25*i)
+	}
+	simulateOf(t, 1, ids, func(s *sim) {
+		s.limits = defaultLimits
+		s.limits.fastLog = 4 << 20
+		s.start(s.all()...)
+		leader := s.converge()
+		copiesSent := func(size int) int {
+			s.stream(leader, 110, size) // for two measures of the pace
+			_, sent := s.stream(leader, 20, size)
+			return sent[leader].bytes / (20 * size)
+		}
+		require.LessOrEqual(t, copiesSent(fast), 2*nodes/minGroup)
+		require.GreaterOrEqual(t, copiesSent(slow), nodes-2)
+		require.Equal(t, 1, s.epochs())
+	})
+}
+
 func TestALargeEntryOnASlowLinkCausesNoElection(t *testing.T) {
 	for _, size := range []int{3, 12} {
 		simulateDefaults(t, size, func(s *sim, leader member.ID) {

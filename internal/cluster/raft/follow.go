@@ -34,6 +34,7 @@ func (r *replica) onAppend(from, via member.ID, m *message) {
 		return
 	}
 	r.follow(from)
+	r.chooseMonitors(from, m.Nodes)
 	if r.target.at.IsZero() {
 		r.target = sighting{m.Applied, r.now}
 	}

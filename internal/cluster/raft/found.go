@@ -101,7 +101,7 @@ func acceptLoss(fs vfs.FS, dir string, self member.ID, members []member.Member, 
 		if err != nil {
 			return b, err
 		}
-		if err := writeLineage(fs, dir, lineage{ID: next, Parent: old.ID, Fork: fork}); err != nil {
+		if err := writeLineage(fs, dir, old.next(next, fork)); err != nil {
 			return b, err
 		}
 		return b, forgetDivergence(fs, dir)

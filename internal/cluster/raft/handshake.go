@@ -105,8 +105,9 @@ func (r *replica) onHandshake(from member.ID, m *message) {
 	if m.Round == roundFence {
 		r.raiseTerm(m.Term)
 	}
-	if m.Round != roundNames { // a campaign now would only spoil the call
-		r.standAt = latest(r.standAt, r.now.Add(r.patience()))
+	if m.Round != roundNames {
+		r.standAt = latest(r.standAt, r.now.Add(r.patience())) // a campaign now would only spoil the call
+		r.incarnation = newIncarnation()
 	}
 	r.answerHandshake(from, m, 0)
 }

@@ -141,7 +141,7 @@ func (l *leader) examine() {
 		}
 		onTime := l.now.Sub(h.lateAt)
 		switch {
-		case h.degraded && onTime >= recovery:
+		case h.degraded && onTime >= recovery && f.answers(l.now):
 			h.degraded, h.strikes = false, 0
 			l.log.Info("a node has stopped answering late", "follower", f.id)
 		case h.degraded:

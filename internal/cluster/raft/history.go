@@ -27,11 +27,41 @@ type lineage struct {
 	ID     member.History `cbor:"1,keyasint,omitempty"`
 	Parent member.History `cbor:"2,keyasint,omitempty"`
 	Fork   uint64         `cbor:"3,keyasint,omitempty"` // it shares the parent's entries through this one
+	// Serial puts recoveries in order, though they share no log. It is the Unix time of one, or just above its
+	// parent's. It is zero for a founding, and for a recovery before cluster version 10.
+	Serial uint64 `cbor:"4,keyasint,omitempty"`
+}
+
+// next is the lineage of a recovery that begins now.
+func (l lineage) next(id member.History, fork uint64) lineage {
+	return lineage{ID: id, Parent: l.ID, Fork: fork, Serial: max(uint64(max(time.Now().Unix(), 0)), l.Serial+1)}
+}
+
+// isLaterThan goes by the numbers alone. A founding comes before any recovery, even one that has none.
+func (l lineage) isLaterThan(other lineage) bool {
+	followsFounding := l.ID.Recovered() && !other.ID.Recovered()
+	return l.Serial > other.Serial || followsFounding
 }
 
 // markFormat names an empty file beside the log. It describes the state machine too, so it must
 // outlive a log that rots, and a name is written in one step.
 const markFormat = "history-%016x-%016x-%d"
+
+// serialFormat names a second such file, since the last release would not know a longer mark. It is written first,
+// and counts only beside its history's mark.
+const serialFormat = "recovery-%016x-%d"
+
+func (l lineage) serialMark() string { return fmt.Sprintf(serialFormat, uint64(l.ID), l.Serial) }
+
+func serialAmong(names []string, id member.History) (serial uint64) {
+	for _, name := range names {
+		var l lineage
+		if _, err := fmt.Sscanf(name, serialFormat, &l.ID, &l.Serial); err == nil && l.ID == id {
+			serial = max(serial, l.Serial)
+		}
+	}
+	return serial
+}
 
 func (l lineage) mark() string {
 	return fmt.Sprintf(markFormat, uint64(l.ID), uint64(l.Parent), l.Fork)
@@ -43,6 +73,7 @@ func readLineage(fs vfs.FS, dir string) (lineage, error) {
 	for _, name := range names {
 		var l lineage
 		if _, err := fmt.Sscanf(name, markFormat, &l.ID, &l.Parent, &l.Fork); err == nil && name == l.mark() {
+			l.Serial = serialAmong(names, l.ID)
 			marks = append(marks, l)
 		}
 	}
@@ -60,8 +91,13 @@ func writeLineage(fs vfs.FS, dir string, next lineage) error {
 	if err != nil {
 		return err
 	}
+	if next.Serial != 0 && next != old {
+		if err := errors.Join(createEmpty(fs, fs.PathJoin(dir, next.serialMark())), syncFolder(fs, dir)); err != nil {
+			return err
+		}
+	}
 	switch from, to := fs.PathJoin(dir, old.mark()), fs.PathJoin(dir, next.mark()); {
-	case old == next:
+	case from == to:
 	case next == lineage{}:
 		err = fs.Remove(from)
 	case old != lineage{}:
@@ -142,9 +178,9 @@ func (n *Node) accepts(from member.ID, m *message) bool {
 	}
 	// Nodes that a recovery gave up may be a majority of their own history, and have a leader. They hear no append of the other.
 	recoveredFromOwn := theirs.Parent == own && theirs.Fork > 0
-	// A founding comes before any recovery, even one that kept no ledger. But one with no leader may have been abandoned.
-	followsFounding := theirs.ID.Recovered() && !own.Recovered() && m.Node != member.None
-	isLater := recoveredFromOwn || followsFounding
+	// A later recovery may have kept no ledger of this history. But one with no leader may have been abandoned.
+	isLaterAndLed := theirs.isLaterThan(*n.lineage.Load()) && m.Node != member.None
+	isLater := recoveredFromOwn || isLaterAndLed
 	toldRemoved := m.Kind == kindKnown && m.Reject
 	if !ok && isLater && toldRemoved {
 		n.log.Error("the cluster was recovered without this node; it keeps its data, and serves no more", "told_by", from)

@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
-	"github.com/wick-cluster/wick/internal/known"
 )
 
 // acceptLoss restarts a node as the one to go on from. The machines of the new history are checked
@@ -252,17 +251,35 @@ func TestAMajorityThatWasGivenUpStopsThoughTheRecoveryKeptNoLedger(t *testing.T)
 }
 
 func TestAMajorityThatWasGivenUpStopsThoughItWasOnceRecoveredItself(t *testing.T) {
-	simulateRunning(t, 1, 5, func(s *sim) {
-		s.converge()
-		s.crash(s.all()...)
-		earlier := lineage{ID: member.NewHistory(true)}
-		for _, id := range s.all() {
-			require.NoError(t, writeLineage(s.disks[id].fs, simDir, earlier))
-		}
-		s.start(s.all()...)
-		s.giveUpMajorityFromNothing(4, 5)
-		known.Bug(t, "Should be true", func(t require.TestingT) { require.True(t, s.node(1).Superseded()) })
-	})
+	for name, c := range map[string]struct {
+		serial func() uint64 // of the majority's own recovery
+		stops  bool
+	}{
+		"by the last release": {func() uint64 { return 0 }, true},
+		"earlier":             {func() uint64 { return uint64(time.Now().Unix()) - 1 }, true},
+		"later":               {func() uint64 { return uint64(time.Now().Add(time.Hour).Unix()) }, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			simulateRunning(t, 1, 5, func(s *sim) {
+				s.converge()
+				s.crash(s.all()...)
+				own := lineage{ID: member.NewHistory(true), Serial: c.serial()}
+				for _, id := range s.all() {
+					require.NoError(t, writeLineage(s.disks[id].fs, simDir, own))
+				}
+				s.start(s.all()...)
+				s.giveUpMajorityFromNothing(4, 5)
+				for _, id := range s.all() {
+					require.Equal(t, c.stops && id <= 3, s.node(id).Superseded(), id)
+				}
+			})
+		})
+	}
+}
+
+func TestARecoveryFollowsItsParentThoughTheClockWentBack(t *testing.T) {
+	parent := lineage{ID: member.NewHistory(true), Serial: uint64(time.Now().Add(time.Hour).Unix())}
+	require.True(t, parent.next(member.NewHistory(true), 1).isLaterThan(parent))
 }
 
 func TestOneNodeOfAnAbandonedRecoveryStopsNobody(t *testing.T) {

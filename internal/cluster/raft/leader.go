@@ -33,6 +33,7 @@ type leader struct {
 	builtFor  *membership
 	fanOut
 	examination
+	replacements
 	scratch []uint64
 
 	recount      bool  // an answer has come since the last count
@@ -42,6 +43,7 @@ type leader struct {
 	needed       uint64 // followers that answer need the entries after this
 	checkAt      time.Time
 	excusedUntil time.Time
+	staying      bool // no majority answers, but it expects one to; see stay.go
 	slowDisk     lag
 	slowMachine  lag
 	dialler      dialler
@@ -87,6 +89,7 @@ func (l *leader) end() {
 	l.leading = nil
 	l.cancel()
 	l.confirmed.Store(nil)
+	l.likelyUntil.Store(nil)
 	l.degraded.Store(nil)
 	l.loseLeader()
 	go func() {
@@ -228,6 +231,7 @@ func (l *leader) act() time.Time {
 			return l.now
 		}
 		l.checkAt = l.now.Add(heartbeat / 2)
+		l.judgeMajority()
 		l.promote()
 		l.review()
 	}
@@ -292,7 +296,7 @@ func (l *leader) unfit() string {
 	switch {
 	case l.now.Before(l.excusedUntil):
 		return ""
-	case l.isolated():
+	case l.checkMajority():
 		return "no majority answers"
 	case slowDisk > stall+slack:
 		return "its disk is stalled"
@@ -302,22 +306,6 @@ func (l *leader) unfit() string {
 		return "it can't commit without the nodes that wait to be readmitted"
 	}
 	return ""
-}
-
-// isolated reports whether a majority has not answered for too long. If it was a bare one, any successor
-// would need the very node that is late, or this one, so the leader waits for longer, unless a
-// node waits for the restart handshake that it is in the way of. It waits as long in a storm of elections.
-func (l *leader) isolated() bool {
-	quorumAt := l.timeOf(l.quorumStamp)
-	if alone := l.now.Sub(quorumAt); alone <= isolation || alone > bareIsolation {
-		return alone > isolation
-	}
-	if l.storm.ongoing(l.now) {
-		return false
-	}
-	returns := func(f *follower) bool { return f.awaitsReadmission(l.now) }
-	around := func(f *follower) bool { return quorumAt.Sub(f.heardAt) < syncPatience }
-	return l.quorumStamp == 0 || l.countVoters(l.builtFor, returns) > 0 || l.countVoters(l.builtFor, around) > l.builtFor.majority()
 }
 
 // lag times how long this node takes to reach an index that a majority has reached. A stall that

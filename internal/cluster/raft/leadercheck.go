@@ -78,19 +78,6 @@ type ousting struct {
 	inVain int
 }
 
-// monitors are the first voters in line, taken from one host after another, so that those who share a
-// bad link to the rest don't make a majority.
-func (m *membership) monitors(term uint64, leader member.ID) []member.ID {
-	ids := slices.DeleteFunc(m.line(term), func(id member.ID) bool { return id == leader || !m.votes(id) })
-	seen, rank := map[string]int{}, map[member.ID]int{}
-	for _, id := range ids {
-		rank[id] = seen[m.host(id)]
-		seen[m.host(id)]++
-	}
-	slices.SortStableFunc(ids, func(a, b member.ID) int { return rank[a] - rank[b] })
-	return ids[:min(len(ids), maxMonitors)]
-}
-
 func (m *membership) host(id member.ID) string {
 	if i, ok := m.find(id); ok {
 		return m.Members[i].Host
@@ -98,22 +85,18 @@ func (m *membership) host(id member.ID) string {
 	return ""
 }
 
-// monitorChoice is the monitors that were chosen for one term and membership.
-type monitorChoice struct {
-	term     uint64
-	members  *membership
-	monitors []member.ID
-}
-
 // chooseMonitors starts this node's check of the leader, if it is one of the monitors. They are chosen again for each new
-// term and each change of members.
-func (r *replica) chooseMonitors(leader member.ID) {
+// term and each change of members, and whenever the leader names others (monitors.go).
+func (r *replica) chooseMonitors(leader member.ID, named []member.ID) {
 	old := r.chosen
-	if old.term == r.state.Term && old.members == r.membership() {
+	if old.term == r.state.Term && old.members == r.membership() && slices.Equal(old.named, named) {
 		return
 	}
-	ids := r.membership().monitors(r.state.Term, leader)
-	r.chosen = monitorChoice{r.state.Term, r.membership(), ids}
+	ids := named
+	if len(ids) == 0 {
+		ids = r.membership().monitors(r.state.Term, leader, nil)
+	}
+	r.chosen = monitorChoice{r.state.Term, r.membership(), named, ids}
 	if old.term == r.state.Term && slices.Equal(ids, old.monitors) {
 		return
 	}
@@ -304,6 +287,7 @@ func (r *replica) onOusting(m *message) {
 		return
 	}
 	if r.leading != nil {
+		r.noteOusted()
 		r.leading.stepDown("a jury found that it answers late")
 	} else {
 		r.onResign(m)

@@ -266,7 +266,7 @@ func TestJurorsBehindOneSlowLinkOustNoSoundLeader(t *testing.T) {
 		leader := s.node(s.commit(1))
 		time.Sleep(2 * memory)
 		_, epoch := leader.Leader()
-		crosses := around(leader.membership().monitors(uint64(epoch), leader.self)[:3]...)
+		crosses := around(leader.membership().monitors(uint64(epoch), leader.self, nil)[:3]...)
 		s.net.change(func() {
 			s.net.holdUp = func(from, to member.ID) time.Duration { return map[bool]time.Duration{true: late}[crosses(from, to)] }
 		})

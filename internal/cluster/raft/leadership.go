@@ -21,8 +21,9 @@ type leadership struct {
 
 // watchers are those who want to know who leads.
 type watchers struct {
-	confirmed atomic.Pointer[time.Time]  // on the leader: when a majority last vouched for it
-	degraded  atomic.Pointer[member.Set] // on the leader: see Degraded
+	confirmed   atomic.Pointer[time.Time]  // on the leader: when a majority last vouched for it
+	likelyUntil atomic.Pointer[time.Time]  // on the leader: see MajorityLikely
+	degraded    atomic.Pointer[member.Set] // on the leader: see Degraded
 
 	watchMu  sync.Mutex
 	onLeader []func(member.ID, member.Epoch)

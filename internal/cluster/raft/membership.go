@@ -14,7 +14,7 @@ import (
 )
 
 // membership is the cluster's membership. It is never modified once built. A membership takes effect
-// when its entry is known to be committed, and differs from the one before by one node.
+// when its entry is known to be committed, and differs from the one before by one voter at most.
 type membership struct {
 	Index   uint64          `cbor:"1,keyasint"` // of the entry that set it; 0 for the founders
 	Members []member.Member `cbor:"2,keyasint"` // in order of id

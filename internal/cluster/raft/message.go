@@ -19,15 +19,15 @@ type kind uint8
 
 // The kinds of message, with the fields that each uses besides Term. The numbers are on the wire.
 const (
-	kindAppend     kind = iota + 1 // At (before Entries), Entries, Index (commit), Applied, Stamp, Nonce (the membership's version); a heartbeat if empty
+	kindAppend     kind = iota + 1 // At (before Entries), Entries, Index (commit), Applied, Stamp, Nonce (the membership's version), Nodes (the monitors, if not the first choice); a heartbeat if empty
 	kindAck                        // Index (matched), Stamp, Applied; or Reject and At (a hint); Node (the leader) if relayed
 	kindBehind                     // Index (to copy through), Nodes (to copy from), At (needless for a log that has it)
 	kindResign                     // Node (the successor); in an ousting also Nodes (the leader) and Turn (oustings in vain)
-	kindPreVote                    // At (the candidate's last), Turn, Index (of its membership), Reject (too few answer it)
-	kindPreVoted                   // Reject, At (the voter's last)
+	kindPreVote                    // At (the candidate's last), Turn, Index (of its membership), Reject (too few answer it), New (it outwaits slow voters, and hears the receiver)
+	kindPreVoted                   // Reject, At (the voter's last), Boot (its incarnation)
 	kindVote                       // as kindPreVote
 	kindVoted                      // as kindPreVoted
-	kindHandOff                    // Turn
+	kindHandOff                    // Turn; from a slow voter also At (before Entries) and Entries (which the candidate lacks)
 	kindRead                       // Nonce
 	kindReadAt                     // Nonce, Index
 	kindReadmit                    // Nonce (the boot), Index (of the asker's membership)

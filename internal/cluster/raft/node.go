@@ -1,6 +1,7 @@
 package raft
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -69,10 +70,13 @@ type Config struct {
 	// Removed, if set, reports whether the state machine knows a node to have been removed. The
 	// memberships of older releases don't tell.
 	Removed func(member.ID) bool
-	Net     Network
-	Machine StateMachine
-	Log     *slog.Logger          // optional
-	Metrics prometheus.Registerer // optional
+	// SnapshotSize, if set, estimates the bytes of the state machine. The larger it is, the more log is kept.
+	SnapshotSize func() int
+	Net          Network
+	Machine      StateMachine
+	FS           vfs.FS                // optional
+	Log          *slog.Logger          // optional
+	Metrics      prometheus.Registerer // optional
 }
 
 // LogDir is the log's folder within the node's.
@@ -84,26 +88,28 @@ type limits struct {
 	log       int // the least bytes that compaction leaves on disk
 	tail      int // bytes of applied entries kept in memory for followers
 	relayFrom int // the number of followers from which all groups have relays
+	fastLog   int // or the bytes a second that the leader would have to send: a fifth of a gigabit, which viewers need too
 }
 
-var defaultLimits = limits{segment: 1 << 20, log: 8 << 20, tail: 1 << 20, relayFrom: 256}
+var defaultLimits = limits{segment: 1 << 20, log: 8 << 20, tail: 1 << 20, relayFrom: 256, fastLog: 25 << 20}
 
 // maxBacklog bounds the bytes that wait for a stalled disk, state machine or majority.
 const maxBacklog = 32 << 20
 
 // Node is one member's part in consensus. Its methods are safe for concurrent use.
 type Node struct {
-	self    member.ID
-	seeds   []member.Member
-	removed func(member.ID) bool
-	net     Network
-	machine StateMachine
-	fs      vfs.FS
-	dir     string
-	disk    *wal.Log
-	limits  limits
-	log     *slog.Logger
-	metrics metrics
+	self         member.ID
+	seeds        []member.Member
+	removed      func(member.ID) bool
+	snapshotSize func() int
+	net          Network
+	machine      StateMachine
+	fs           vfs.FS
+	dir          string
+	disk         *wal.Log
+	limits       limits
+	log          *slog.Logger
+	metrics      metrics
 
 	ctx     context.Context
 	stop    context.CancelCauseFunc
@@ -147,7 +153,7 @@ type Node struct {
 }
 
 // Start opens the node's log and returns. It rejoins the cluster meanwhile; see Ready.
-func Start(cfg Config) (*Node, error) { return start(cfg, vfs.Default, defaultLimits) }
+func Start(cfg Config) (*Node, error) { return start(cfg, cmp.Or(cfg.FS, vfs.Default), defaultLimits) }
 
 func start(cfg Config, fs vfs.FS, limits limits) (*Node, error) {
 	if cfg.Self == member.None || cfg.Dir == "" || cfg.Net == nil || cfg.Machine == nil {
@@ -158,7 +164,7 @@ func start(cfg Config, fs vfs.FS, limits limits) (*Node, error) {
 		return nil, err
 	}
 	n := &Node{
-		self: cfg.Self, seeds: cfg.Seeds, removed: cfg.Removed, net: cfg.Net, machine: cfg.Machine,
+		self: cfg.Self, seeds: cfg.Seeds, removed: cfg.Removed, snapshotSize: cfg.SnapshotSize, net: cfg.Net, machine: cfg.Machine,
 		fs: fs, dir: cfg.Dir, disk: disk, limits: limits, log: cfg.Log, state: disk.State(),
 		stopped: make(chan struct{}), ready: make(chan struct{}), failed: make(chan error, 1),
 		inbox: newMailbox[event](), writes: newMailbox[write](), tasks: newMailbox[task](),

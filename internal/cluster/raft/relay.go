@@ -24,6 +24,29 @@ const (
 	directFor     = time.Second
 )
 
+// logPace is how fast a leader's log grows.
+type logPace struct {
+	measuredAt time.Time
+	written    int
+	isFast     bool
+}
+
+// measurePace runs with each review, and measures over a second or so.
+func (l *leader) measurePace() {
+	p, written := &l.pace, l.tail.written()
+	elapsed := l.now.Sub(p.measuredAt)
+	if elapsed < time.Second {
+		return
+	}
+	toSend := float64((written-p.written)*len(l.line)) / elapsed.Seconds()
+	limit := float64(l.limits.fastLog)
+	if p.isFast { // a new relay has to connect to its group
+		limit /= 2
+	}
+	p.measuredAt, p.written = l.now, written
+	p.isFast = !l.small() && toSend >= limit
+}
+
 // parcel is a message inside another, and the node that wrote it.
 type parcel struct {
 	_    struct{} `cbor:",toarray"`
@@ -66,10 +89,12 @@ func (l *leader) regroup() {
 // reroute decides who is reached through a relay, and through which. The extra hop pays if it
 // saves crossings of the network, or if the leader would otherwise be the bottleneck.
 func (l *leader) reroute() {
+	l.measurePace()
 	own, _ := l.builtFor.find(l.self)
 	for _, g := range l.groups {
 		elsewhere := len(g.followers) >= minGroup && g.host != "" && g.host != l.builtFor.Members[own].Host
-		if !elsewhere && len(l.line) < l.limits.relayFrom {
+		if !elsewhere && len(l.line) < l.limits.relayFrom && !l.pace.isFast {
+			g.relay = nil
 			continue
 		}
 		for _, f := range g.followers {

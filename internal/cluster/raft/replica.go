@@ -60,8 +60,8 @@ func (n *Node) runReplica(first member.ID) (behind *message, err error) {
 			return nil, err
 		}
 		r.now = time.Now()
-		if r.now.Sub(armed) > heartbeat {
-			r.overslept()
+		if overdue := r.now.Sub(armed); overdue > heartbeat {
+			r.overslept(overdue)
 		}
 		for _, e := range n.inbox.take() {
 			if e.call != nil {
@@ -105,6 +105,7 @@ func (n *Node) newReplica() (*replica, error) {
 	defer n.disk.Pin()()
 	base, last := n.disk.Bounds()
 	r := &replica{Node: n, tail: &tail{}, now: time.Now()}
+	r.incarnation = newIncarnation()
 	r.tail.base, _ = n.disk.At(max(base.Index, n.state.Commit-min(n.state.Commit, reloadedEntries)))
 	err := n.disk.Read(r.tail.base.Index, last.Index, func(e wal.Entry) error {
 		r.tail.add([]wal.Entry{e}, time.Time{})
@@ -139,6 +140,9 @@ func (r *replica) handle(e event) {
 	if replicates && m.Term == r.state.Term && r.leaderWasOusted() {
 		return
 	}
+	if r.leading != nil && r.leading.staying {
+		r.leading.notice(from)
+	}
 	switch m.Kind {
 	case kindAppend:
 		if r.agrees(from, m) {
@@ -171,7 +175,7 @@ func (r *replica) handle(e event) {
 	case kindPreVoted, kindVoted:
 		r.onBallot(from, m)
 	case kindHandOff:
-		r.onHandOff(m)
+		r.onHandOff(from, m)
 	case kindScout:
 		r.onScout(from)
 	case kindScouted:

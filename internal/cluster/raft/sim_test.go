@@ -27,20 +27,21 @@ import (
 const simDir = "/"
 
 // simLimits are small, so that short tests compact their logs and need snapshots.
-var simLimits = limits{segment: 1 << 10, log: 2 << 10, tail: 1 << 10, relayFrom: 6}
+var simLimits = limits{segment: 1 << 10, log: 2 << 10, tail: 1 << 10, relayFrom: 6, fastLog: defaultLimits.fastLog}
 
 // sim runs real nodes on simulated time, disks and links. The seed fixes the faults and delays,
 // though not the order in which Go runs goroutines that wake together.
 type sim struct {
-	t       *testing.T
-	rng     *rand.Rand
-	net     *simNet
-	history *history
-	limits  limits
-	members []member.Member
-	seeds   []member.Member // the cluster file, if it does not list the members
-	removed []member.ID     // as the state machines know them
-	disks   map[member.ID]disk
+	t            *testing.T
+	rng          *rand.Rand
+	net          *simNet
+	history      *history
+	limits       limits
+	members      []member.Member
+	seeds        []member.Member // the cluster file, if it does not list the members
+	removed      []member.ID     // as the state machines know them
+	snapshotSize int             // as the state machines estimate it
+	disks        map[member.ID]disk
 
 	mu      sync.Mutex
 	running map[member.ID]*simNode
@@ -63,6 +64,7 @@ type simNode struct {
 	diskFull            atomic.Bool
 	readsFail           atomic.Bool
 	syncTime            atomic.Int64
+	term                atomic.Pointer[context.Context] // from the last OnLead
 }
 
 // simulate founds a cluster of the given size without starting it. Set WICK_TEST_LOG to see its logs.
@@ -157,6 +159,7 @@ func (s *sim) start(ids ...member.ID) {
 		n.disk.machine.gate = &n.applyGate
 		n.syncTime.Store(int64(time.Millisecond))
 		cfg := Config{Self: id, Dir: simDir, Seeds: s.members, Net: s.net.attach(id), Machine: n.disk.machine}
+		cfg.SnapshotSize = func() int { return s.snapshotSize }
 		removed := s.removed
 		cfg.Removed = func(id member.ID) bool { return slices.Contains(removed, id) }
 		if s.seeds != nil {
@@ -176,7 +179,8 @@ func (s *sim) start(ids ...member.ID) {
 		require.NoError(s.t, err)
 		started.Store(true)
 		n.OnLeader(s.noteLeader)
-		n.OnLead(func(context.Context, member.Epoch) {
+		n.OnLead(func(ctx context.Context, _ member.Epoch) {
+			n.term.Store(&ctx)
 			s.mu.Lock()
 			defer s.mu.Unlock()
 			s.ledAt = time.Now()

@@ -23,6 +23,7 @@ type simNet struct {
 	loss    float64
 	perByte time.Duration // of a node's uplink, which its connections share
 	drop    func(*message) bool
+	dropTo  func(member.ID, *message) bool
 	cut     func(from, to member.ID) bool
 	holdUp  func(from, to member.ID) time.Duration // of one message, and so of those behind it
 	shut    []member.ID                            // they accept no new connection
@@ -88,6 +89,11 @@ func (e *simEnd) Send(to member.ID, _ peer.Channel, msg []byte) {
 	}
 	if s.drop != nil {
 		if m, err := decodeMessage(msg); err == nil && s.drop(m) {
+			return
+		}
+	}
+	if s.dropTo != nil {
+		if m, err := decodeMessage(msg); err == nil && s.dropTo(to, m) {
 			return
 		}
 	}

@@ -149,7 +149,7 @@ func TestFoundersWithAnOldFileTooWaitThoughNobodyCalls(t *testing.T) {
 		s.splitOff(1)
 		n := s.node(1)
 		require.True(t, passesBarrier(n))
-		known.Bug(t, `does not contain "command 5"`, func(t require.TestingT) { require.Subset(t, n.disk.machine.commands(), want) })
+		known.Limit(t, `does not contain "command 5"`, func(t require.TestingT) { require.Subset(t, n.disk.machine.commands(), want) })
 	})
 }
 

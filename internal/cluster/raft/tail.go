@@ -49,6 +49,9 @@ func (t *tail) bytes(after, through uint64) int {
 	return offset(through) - offset(after)
 }
 
+// written counts the bytes through the last entry, from an arbitrary start.
+func (t *tail) written() int { return t.baseOffset + t.bytes(0, t.last().Index) }
+
 // slice shares the entries after one index and through another. They stay valid for good.
 func (t *tail) slice(after, through uint64) []wal.Entry {
 	return slices.Clip(t.entries[after-t.base.Index : through-t.base.Index])
@@ -66,7 +69,7 @@ func (t *tail) add(entries []wal.Entry, now time.Time) {
 	if keep := int(entries[0].Index - t.base.Index - 1); keep < len(t.entries) {
 		t.entries, t.marks = slices.Clip(t.entries[:keep]), t.marks[:keep]
 	}
-	offset := t.baseOffset + t.bytes(0, t.last().Index)
+	offset := t.written()
 	for i := range entries {
 		offset += sizeOf(entries[i : i+1])
 		t.marks = append(t.marks, mark{offset, now})

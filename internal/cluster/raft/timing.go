@@ -15,9 +15,11 @@ const (
 	isolation = 750 * time.Millisecond
 	// bareIsolation is the same, if no more than a majority were answering before.
 	bareIsolation = 5 * time.Second
+	// longIsolation is how long it then stays in office, if no successor could do better. It ends before a read lease does.
+	longIsolation = 25 * time.Second
 	// turnGap separates the turns of candidates, and of conveners of a restart handshake.
 	turnGap = 30 * time.Millisecond
-	// campaignLife is how long a candidate keeps votes. A voter that restarts may have forgotten one.
+	// campaignLife is how long a candidate counts any vote. A voter that restarts may have forgotten one (see outwait.go).
 	campaignLife = 1500 * time.Millisecond
 	// handshakeGrace is how long a restart handshake waits for absent nodes after its last new answer.
 	handshakeGrace = 2 * time.Second

@@ -2,7 +2,6 @@ package raft
 
 import (
 	"context"
-	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -152,29 +151,4 @@ func (n *Node) persist(batches []wal.Batch) bool {
 			return false
 		}
 	}
-}
-
-// runCompactor deletes the log that the state machine no longer needs for a restart, keeping some
-// for nodes that were away.
-func (n *Node) runCompactor() {
-	for n.await(n.compact) == nil {
-		if n.disk.Size() <= int(n.compactAt.Load()) {
-			continue
-		}
-		flushed, err := n.machine.Flush()
-		// The longer the history, the dearer a snapshot, and the more log is worth keeping.
-		keep := n.limits.log * int(min(1+flushed>>16, 32))
-		if err == nil {
-			err = n.disk.Compact(uint64(flushed), keep)
-		}
-		if err != nil {
-			n.log.Warn("can't compact the log", "error", err)
-		}
-		n.scheduleCompaction()
-	}
-}
-
-// scheduleCompaction picks a random size, or all nodes would flush their machines at once.
-func (n *Node) scheduleCompaction() {
-	n.compactAt.Store(int64(n.disk.Size() + n.limits.log/2 + rand.IntN(n.limits.log)))
 }

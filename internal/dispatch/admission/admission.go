@@ -29,6 +29,7 @@ const gatherFor = 40 * time.Millisecond
 type Load struct {
 	Slots       float64       // reference slots that can take work
 	Starting    time.Duration // the price of the starts that are not yet saved
+	Running     time.Duration // the part of that which has slots
 	Idle        int           // slots that no start has or waits for
 	Awaited     time.Duration // the price of what viewers wait for and need soon, and no worker has taken
 	WidestNode  int           // the most slots that one part of a start can get
@@ -36,6 +37,7 @@ type Load struct {
 	LargestHost float64       // the reference slots that the loss of one host would take
 	Lag         time.Duration // that asks wait for the queue itself
 	NoRoom      bool          // the disks have none for new viewers
+	LogIsFull   bool          // it can take no more claims a second
 	Saturated   bool          // viewers ask for more than every slot
 }
 
@@ -71,13 +73,17 @@ type Controller struct {
 	decided   []Decision
 	expected  expected
 
-	streams  streams
-	viewers  viewers
-	steering steering
-	budget   budget
-	crowds   fading.Map[media.TitleID, crowd]
-	given    [Whole + 1]tally // arrivals, by their rungs
+	streams    streams
+	viewers    viewers
+	steering   steering
+	budget     budget
+	ranks      ranks
+	crowds     fading.Map[media.TitleID, crowd]
+	discounted fading.Map[media.TitleID, struct{}] // the titles of crowds that may still be watching
+	overdrafts tally                               // their viewers who went apart though there was no room
+	given      [Whole + 1]tally                    // arrivals, by their rungs
 
+	tooCostly tally // those whose ladders even idle slots could not carry
 	shortfall shortfall
 }
 
@@ -86,21 +92,26 @@ func New() *Controller {
 	return &Controller{
 		expected: expected{byTitle: map[media.TitleID][]*reservation{}, unseen: map[media.TitleID]int{}, used: 1},
 		streams:  streams{at: map[media.Key]stream{}, due: map[moment]int{}}, viewers: newViewers(), budget: budget{limit: 1, most: mostBooked, dearness: 1},
+		discounted: fading.Map[media.TitleID, struct{}]{Memory: staysFor},
 	}
 }
 
 // Arrive takes a new viewer. Decide gives the verdict.
 func (c *Controller) Arrive(now time.Time, a *Arrival) {
 	isWatching := a.Playing || c.isBooked(now, a.Viewer) // one with no unsaved segment in sight is not booked
-	if a.Had > 0 && a.Number != 0 && isWatching {        // it adds nothing
+	// A new coordinator has yet to hear of most viewers, so it takes any ticket's word.
+	mayBeWatching := isWatching || now.Sub(c.streams.inheritedAt) < fading.Memory
+	if a.Had > 0 && a.Number != 0 && mayBeWatching { // it adds nothing
 		c.expect(now, a, 0, 0)
-		lite := a.Had == 1 && c.getsLite(c.costOf(now, a))
+		lite := a.Had == 1 && c.getsLite(c.costOf(now, a), c.roomFor(now, a))
 		c.decided = append(c.decided, Decision{a.Origin, a.Title, wire.Verdict{Number: a.Number, Rungs: a.Had, Lite: lite}})
 		return
 	}
 	c.noteDearness(a)
+	c.ranks.note(now, a)
 	crowd, _ := c.crowds.Get(now, a.Title.Base())
 	crowd.came = crowd.came.plus(now, crowdFor)
+	crowd.cacheable = crowd.cacheable || !a.Cold
 	c.crowds.Put(now, a.Title.Base(), crowd)
 	if a.Number == 0 {
 		c.give(now, a, wire.Verdict{Rungs: Whole})
@@ -132,15 +143,18 @@ func (c *Controller) judge(now time.Time, a *Arrival) wire.Verdict {
 	if c.Load.NoRoom && a.Unsaved != (wire.Unsaved{}) {
 		return wire.Verdict{Refusal: wire.NoRoom}
 	}
+	if c.Load.LogIsFull && a.Unsaved != (wire.Unsaved{}) {
+		return wire.Verdict{Refusal: wire.LogIsFull}
+	}
 	cost := c.costOf(now, a)
-	rungs := cost.rungs(c.budget.limit, c.room())
-	if rungs == Whole && c.prefersSource(now, a, cost) {
+	rungs := cost.rungs(c.limitFor(now, a), c.roomFor(now, a))
+	if rungs == Whole && rungs > a.leastRungs() && c.prefersSource(now, a, cost) {
 		rungs--
 	}
 	if rungs > 0 {
 		return wire.Verdict{Rungs: rungs}
 	}
-	if c.fitsOnlyAsLite(cost) {
+	if c.fitsOnlyAsLite(cost, c.roomFor(now, a)) {
 		return wire.Verdict{Rungs: 1}
 	}
 	return wire.Verdict{Refusal: wire.NoSlots}
@@ -148,19 +162,22 @@ func (c *Controller) judge(now time.Time, a *Arrival) wire.Verdict {
 
 func (c *Controller) give(now time.Time, a *Arrival, v wire.Verdict) {
 	v.Number = a.Number
+	// The line leaves a viewer the time to start, but its forecast fails while the coordinator itself falls behind.
+	v.Delayed = now.Sub(a.At) > wire.SlightHoldUp && c.Load.Lag > gatherFor
 	c.given[v.Rungs] = c.given[v.Rungs].plus(now, time.Minute)
 	cost := c.costOf(now, a)
-	v.Lite = v.Rungs == 1 && c.getsLite(cost)
+	v.Lite = v.Rungs == 1 && c.getsLite(cost, c.roomFor(now, a))
 	if v.Lite {
 		cost.opening[0], cost.adds[0] = max(cost.lite, cost.opening[0]/2), cost.lite
 	}
-	if v.Refusal != wire.NoRoom {
+	if v.Refusal != wire.NoRoom && v.Refusal != wire.LogIsFull { // more slots would not help
 		c.shortfall.add(now, cost, v.Rungs, c.slotTime(c.Need()))
 	}
-	if v.Refusal == wire.NoSlots && !c.Quiet() {
+	if v.Refusal == wire.NoSlots && !c.Quiet() && c.marginFor(now, a.LowPriority) == 0 {
 		c.budget.overflow.renew(now)
 	}
 	if v.Rungs > 0 {
+		c.noteDiscount(now, a.Title)
 		c.expect(now, a, cost.opening[v.Rungs-1], cost.adds[v.Rungs-1])
 	}
 	c.decided = append(c.decided, Decision{a.Origin, a.Title, v})
@@ -179,9 +196,16 @@ func (c *Controller) Given(now time.Time) (counts [Whole + 1]float64) {
 	return counts
 }
 
+// TooCostly counts the viewers of about the last minute who got a short ladder though the slots were idle.
+func (c *Controller) TooCostly(now time.Time) float64 { return c.tooCostly.read(now, time.Minute) }
+
 // Describe adds to a view what origins need to admit viewers.
 func (c *Controller) Describe(v *wire.View) {
 	v.Full, v.Credit = c.budget.full, c.credit(v.Up.Len())
+	if c.Load.LogIsFull {
+		v.Credit = 0
+	}
+	v.Advises = c.Advises()
 	v.Booked = c.budget.need * c.Load.Slots
 	// A first segment that would take an origin's share of the slots for long must have its time judged here.
 	const mostOnCredit = 0.25

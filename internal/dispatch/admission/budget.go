@@ -40,18 +40,23 @@ const (
 
 // budget is what new viewers may have, as of the last review.
 type budget struct {
-	need      float64 // the share of the slots that is booked
-	usualNeed float64 // its average
-	most      float64 // the share that may be booked
-	limit     float64 // for new viewers' ladders; see limit.go
-	short     bool    // some viewers may have to give up quality
+	need      float64       // the share of the slots that is booked
+	seeking   time.Duration // what unusually many seeks add to it, in a segment's length
+	usualNeed float64       // its average
+	most      float64       // the share that may be booked
+	limit     float64       // for new viewers' ladders; see limit.go
+	short     bool          // some viewers may have to give up quality
 	full      bool
 	overflow  overflow
+	// usualSlots is the most that there have lately been.
+	usualSlots   float64
+	usualSlotsAt time.Time
 	// These are the shares of the time in which viewers took every slot, just now and for longer.
 	saturation, lastingSaturation float64
 
 	dearness float64 // the average price of the arrivals' lowest rungs, over the standard one's
-	arrivals int     // in that average
+	flatness float64 // and over their highest rungs'
+	arrivals int     // in those averages
 }
 
 // overflow is a spell in which a busy cluster has refused viewers again and again.
@@ -84,7 +89,11 @@ func (c *Controller) Review(now time.Time) {
 	c.steering.expire(now)
 
 	r := &c.budget
+	r.seeking = c.streams.wastedBySeeks(now)
 	r.need = c.Need()
+	if slots := c.Load.Slots + c.Load.Absent; slots >= r.usualSlots || now.Sub(r.usualSlotsAt) > staysFor {
+		r.usualSlots, r.usualSlotsAt = slots, now
+	}
 	saturated := 0.0
 	if c.Load.Saturated {
 		saturated = 1
@@ -106,7 +115,7 @@ func (c *Controller) Review(now time.Time) {
 	// As far as steering could make room later, new viewers need give up no more than those who are in.
 	firm := r.need - c.share(c.streams.steerable)
 	r.limit = min(c.ladderLimit(firm), c.limitAt(r.need, steerAt))
-	r.short = c.ladderLimit(r.need) < 1
+	r.short = c.ladderLimit(r.need+c.marginFor(now, true)) < 1
 }
 
 // mostWithAmpleBuffers is the share of the slots that may be booked while no buffer is short.

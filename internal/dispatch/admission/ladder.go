@@ -38,13 +38,17 @@ type cost struct {
 	alone   [Whole]time.Duration // likewise, if nothing were saved or shared
 	opening [Whole]time.Duration // at most, for its first segment, which may be anywhere and in any rung
 	lite    time.Duration        // what the lite rung adds, or 0 if the title has none
+	floor   int                  // the lowest top rung that the viewer takes
 
 	bitPrice float64
 }
 
 func (c *Controller) costOf(now time.Time, a *Arrival) (cost cost) {
 	sharing := c.sharingOf(now, a.Title)
-	cost.lite = scale(a.LitePrice, sharing.borne(1))
+	cost.floor = a.leastRungs() - 1
+	if a.LeastRungs == 0 {
+		cost.lite = scale(a.LitePrice, sharing.borne(1))
+	}
 	cost.bitPrice = c.bitPrice()
 	for top := range Whole {
 		for r, share := range shares[top][:top+1] {
@@ -63,19 +67,21 @@ func (c *Controller) costOf(now time.Time, a *Arrival) (cost cost) {
 // decoding, and a lower rung saves little, quality gives way late, however fast the machines are.
 func (c *Controller) bitPrice() float64 { return bitPrice * c.budget.dearness }
 
-// noteDearness averages the price of arrivals' lowest rungs over the standard one's.
+// noteDearness averages the price of arrivals' lowest rungs, over the standard one's and over that of their highest.
 func (c *Controller) noteDearness(a *Arrival) {
 	const memory = 64
 	c.budget.arrivals = min(c.budget.arrivals+1, memory)
 	seen := float64(a.Prices[0]) / float64(media.R360.Price())
 	c.budget.dearness += (seen - c.budget.dearness) / float64(c.budget.arrivals)
+	seen = float64(a.Prices[0]) / float64(max(1, a.Prices[Whole-1]))
+	c.budget.flatness += (seen - c.budget.flatness) / float64(c.budget.arrivals)
 }
 
 // rungs is the ladder whose bits are worth the most over their cost, if they are worth limit times their standard
 // price. At a limit of 1 it is the longest. It must add no more than there is room for, or next to nothing.
 func (c cost) rungs(limit float64, room time.Duration) (best int) {
 	gain := math.Inf(-1)
-	for top := Whole - 1; top >= 0; top-- {
+	for top := Whole - 1; top >= c.floor; top-- {
 		slight := float64(c.adds[top]) <= SlightShare*float64(c.alone[top])
 		fits := c.adds[top] < room
 		switch {

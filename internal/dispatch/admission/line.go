@@ -15,6 +15,10 @@ import (
 const (
 	// keptBusy is the backlog of starts that leaves no slot idle while the next viewer fetches its playlists.
 	keptBusy = 400 * time.Millisecond
+	// waysOfNotice bounds how much earlier the line moves when viewers take long to ask. See journal/busy-hosts.md.
+	waysOfNotice = 12
+	// mostDone bounds the work that running starts are taken to have done, since a wrong guess makes a viewer late.
+	mostDone = 125 * time.Millisecond
 	// Nobody waits in line for longer than these, by whether it can wait.
 	warmPatience, coldPatience = 250 * time.Millisecond, 2 * time.Second
 	// startSlots is what a start takes when slots are short: one for each part.
@@ -41,9 +45,9 @@ func (c *Controller) queueUp(now time.Time, a *Arrival, rungs int) {
 	case c.costOf(now, a).opening[rungs-1] == 0:
 		c.give(now, a, wire.Verdict{Rungs: rungs})
 	case a.Waits:
-		c.lines[1] = append(c.lines[1], inLine{a, rungs})
+		c.lines[1] = join(c.lines[1], inLine{a, rungs})
 	default:
-		c.lines[0] = append(c.lines[0], inLine{a, rungs})
+		c.lines[0] = join(c.lines[0], inLine{a, rungs})
 	}
 }
 
@@ -61,6 +65,7 @@ func (c *Controller) moveLines(now time.Time) {
 			}
 			c.give(now, c.lines[i][0].Arrival, v)
 		}
+		c.lines[i] = c.refuseOvertaken(now, c.lines[i])
 	}
 }
 
@@ -79,33 +84,67 @@ func (c *Controller) first(now time.Time, a inLine) (v wire.Verdict, ok bool) {
 		return afresh, waited >= Patience(a.Waits)
 	}
 	a.rungs = min(a.rungs, afresh.Rungs)
+	noBacklog := wait <= keptBusy && waited < warmPatience
+	waiting := len(c.lines[0]) + len(c.lines[1])
+	if noBacklog && waiting == 1 && c.isIdle() {
+		return wire.Verdict{Rungs: c.carried(now, a)}, true
+	}
 	// A viewer's way here is not seen, and is taken to be as long as its way on to the segment.
 	way := c.expected.way
 	width := min(cmp.Or(c.Load.WidestNode, media.MaxWidth), media.MaxWidth)
+	// Running starts look like a backlog until they end. Their slots would then idle while the next viewers are on their way.
+	running := min(c.spread(c.Load.Running), waysOfNotice*way)
 	// fits reports whether so many first segments of a ladder would be made in time.
 	fits := func(rungs, viewers int) bool {
-		price := opening[rungs-1]
+		price, wait := opening[rungs-1], wait
+		if rungs == a.leastRungs() && viewers == 1 { // it would be turned away for work that is half done
+			wait -= min(running/2, mostDone)
+		}
 		return way+waited+max(wait, way)+c.spread(time.Duration(viewers)*price)+media.TimeAt(price/2, width) <= wire.AnswerWithin
 	}
 	// The work of a few dear starts says nothing of the slots that they leave idle, on which this one would begin at once.
 	atOnce := func(rungs int) bool {
 		return a.Waits && c.Load.Idle > startSlots*c.expected.count && 2*(way+c.Load.Lag)+waited+opening[rungs-1]/startSlots <= wire.AnswerWithin
 	}
-	// Each gets the ladder with which all who wait would fit. On a quiet cluster, even one that alone takes too long goes in.
-	waiting := len(c.lines[0]) + len(c.lines[1])
-	shorteningHelps := fits(1, 0) || atOnce(1)
+	// Each gets the ladder with which all who wait would fit. With no backlog, even one that alone takes too long goes in.
+	shorteningHelps := fits(a.leastRungs(), 0) || atOnce(a.leastRungs())
 	v.Rungs = a.rungs
-	for v.Rungs > 1 && shorteningHelps && !fits(v.Rungs, waiting) {
+	for v.Rungs > a.leastRungs() && shorteningHelps && !fits(v.Rungs, waiting) {
 		v.Rungs--
 	}
-	quiet, last := wait <= keptBusy+opening[v.Rungs-1]/2, waited >= Patience(a.Waits)
+	quiet, last := wait-running <= keptBusy+opening[v.Rungs-1]/2, waited >= Patience(a.Waits)
 	gainsNothingByWaiting := quiet || last || !a.Waits
 	inTime := gainsNothingByWaiting && fits(v.Rungs, 1)
-	noBacklog := wait <= keptBusy && waited < warmPatience
 	if atOnce(v.Rungs) || inTime || noBacklog {
 		return v, true
 	}
 	return wire.Verdict{Refusal: wire.NoSlots}, last
+}
+
+// isIdle reports whether no start is under way, and most slots are free.
+func (c *Controller) isIdle() bool { return c.Quiet() && c.Load.Starting == 0 && c.expected.count == 0 }
+
+// carried shortens a lone viewer's ladder to the rungs that these machines can make at the pace of play. Its first
+// segment may then take longer than a start should, and be refused once. That costs a moment, and a short ladder
+// would last to the end of the title.
+func (c *Controller) carried(now time.Time, a inLine) (rungs int) {
+	// A viewer has two segments under way at a time, each on one node. A quarter is kept for decoding from a keyframe.
+	const atOnce, within = 2, media.SegmentLength * 3 / 4
+	for rungs = a.rungs; rungs > a.leastRungs(); rungs-- {
+		price := scale(a.Prices[rungs-1], a.Unsaved[rungs-1])
+		took := price
+		if width := min(cmp.Or(c.Load.WidestNode, startSlots*media.MaxWidth)/startSlots, media.MaxWidth); width > 0 {
+			took = media.TimeAt(price/startSlots, width)
+		}
+		keepsPace := c.spread(price) <= within && took <= atOnce*within
+		if keepsPace || c.Load.Slots < 1 {
+			break
+		}
+	}
+	if rungs < a.rungs {
+		c.tooCostly = c.tooCostly.plus(now, time.Minute)
+	}
+	return rungs
 }
 
 // credit is each origin's share of the starts that may go in unasked before the next view.
@@ -184,6 +223,10 @@ func (e *expected) expire(now time.Time, unused func(time.Time, media.TitleID)) 
 
 // Expected counts the admitted viewers who have yet to ask for a first segment that may be cold.
 func (c *Controller) Expected() int { return c.expected.count }
+
+// MostArrivalsBegin reports whether those who were lately admitted have mostly asked for a segment. If not, an admission
+// is too little to make a start of a request that seems to play on.
+func (c *Controller) MostArrivalsBegin() bool { return c.expected.used > 0.5 }
 
 // Admitted takes some requests for a segment that have no ticket. It reports whether one is that of a viewer who
 // was admitted just now, and when that viewer came. Requests that seem to continue count only at the viewer's own

@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	// streamFor is how long a viewer who asks for no further segment still counts.
+	// streamFor is how long a viewer may ask for nothing before it is taken to rest, or to have left. See rest.go.
 	streamFor = media.SegmentLength * 3 / 2
 	// stays is how many segments a viewer is taken to play on for, on average. Too many is the safer mistake.
 	stays = 150
@@ -28,6 +28,9 @@ type streams struct {
 	steerable  time.Duration                   // what steering could still take off their prices
 
 	failedTrials failedTrials
+	departures   departures
+	// seeks adds up the prices of recent seeks, and played those of all streams for each second.
+	seeks, played tally
 
 	// A new coordinator hears of each stream within a segment's length. Until then it counts on what its predecessor had.
 	inherited   float64 // slots
@@ -41,9 +44,13 @@ type Stream struct {
 	Viewer wire.ViewerID
 	Price  time.Duration  // of a segment
 	Least  time.Duration  // and of one in the cheapest rung
+	Saved  float64        // the share of the segments from Key on that need no encode
+	Faster float64        // by how much its viewer plays faster than the usual speed: 1 at twice that
 	Plan   *media.Plan    // if it is of video
 	Buffer time.Duration  // that its viewer holds
+	Holds  time.Duration  // how long its viewer can play without asking again
 	Starts bool           // its viewer has yet to play on
+	Seeks  bool           // and has played before
 	Lost   bool           // its last segment was saved, but had to be made again
 	Stock  *media.RungSet // if it was read, the rungs that are saved ahead
 
@@ -51,11 +58,15 @@ type Stream struct {
 	steerable bool
 }
 
+// rate is how many segments must be made for the stream in a segment's length.
+func (s *Stream) rate() float64 { return (1 - s.Saved) * (1 + s.Faster) }
+
 type stream struct {
 	Stream
 	shared bool // several viewers are on their way
 	until  time.Time
 	trial  trial
+	rest   rest
 }
 
 // moment is a segment of a title's video, in whichever rung.
@@ -66,6 +77,9 @@ type moment struct {
 
 // count adds a stream to the totals, or takes it out.
 func (s *streams) count(of stream, change int) {
+	for _, price := range [...]*time.Duration{&of.Price, &of.Least, &of.spared} {
+		*price = scale(*price, of.rate())
+	}
 	s.price[of.In] += time.Duration(change) * of.Price
 	if of.In > 0 {
 		return
@@ -103,17 +117,24 @@ func (c *Controller) book(now time.Time, next Stream, t trial) {
 	s := &c.streams
 	old, known := s.at[next.Key]
 	joins := known && old.Viewer != next.Viewer
-	c.move(now, &next)
+	s.noteSeek(now, &next)
+	rests := c.move(now, &next)
 	if next.Price > 0 && next.Plan != nil {
 		audio := audioPrice(next.Plan)
 		next.Price, next.Least = next.Price+audio, next.Least+audio
 	}
-	s.drop(next.Key.At(next.Key.Index - 1))
-	s.drop(next.Key)
+	rests = s.wake(next.Key.At(next.Key.Index-1)) || rests
+	rests = s.wake(next.Key) || rests
 
-	booked := stream{next, old.shared || joins, now.Add(streamFor), t}
-	s.at[next.Key] = booked
-	s.expires = append(s.expires, expiry{next.Key, booked.until})
+	s.add(stream{
+		Stream: next, shared: old.shared || joins, until: now.Add(streamFor), trial: t,
+		rest: rest{runsOut: now.Add(min(next.Holds, wire.LongestRest)), habitual: rests},
+	})
+}
+
+func (s *streams) add(booked stream) {
+	s.at[booked.Key] = booked
+	s.expires = append(s.expires, expiry{booked.Key, booked.until})
 	s.count(booked, 1)
 }
 
@@ -131,6 +152,10 @@ func audioPrice(plan *media.Plan) time.Duration {
 // its origin is sure of it, it costs nothing until it has come nearer.
 func (c *Controller) Near(now time.Time, next Stream, sure bool) {
 	old, share := c.streams.at[next.Key], 0.0
+	if next.Viewer == 0 { // its buffer shows only in how fast it comes nearer
+		gained := time.Duration(max(0, old.In-next.In)) * media.SegmentLength
+		next.Holds = max(next.Holds, old.rest.runsOut.Sub(now)) + gained
+	}
 	if sure || old.Price > 0 || next.In < old.In {
 		share = c.streams.try(now, &old.trial, &next)
 	}
@@ -173,8 +198,7 @@ func (s *streams) expire(now time.Time) {
 		e := s.expires[0]
 		booked := s.at[e.key]
 		if booked.until.Equal(e.until) {
-			s.endTrial(&booked.trial)
-			s.drop(e.key)
+			s.fallSilent(now, booked)
 		}
 	}
 }
@@ -209,7 +233,7 @@ func (c *Controller) Need() float64 {
 		sum += price
 		peak, left = max(peak, left*float64(sum)), left*(1-1.0/stays)
 	}
-	return max(c.share(time.Duration(peak)), inherited)
+	return max(c.share(time.Duration(peak)+c.budget.seeking), inherited)
 }
 
 // share is that of the slots which streams of some price take.

@@ -14,14 +14,14 @@ const keptForLite = 0.06
 func (c cost) liteSaves() bool { return c.lite > 0 && c.lite < c.adds[0] }
 
 // fitsOnlyAsLite reports whether a viewer for whom no ladder fits can be let in all the same.
-func (c *Controller) fitsOnlyAsLite(cost cost) bool {
+func (c *Controller) fitsOnlyAsLite(cost cost, room time.Duration) bool {
 	slight := scale(cost.alone[0], SlightShare)
-	return cost.liteSaves() && cost.lite < max(c.room(), slight)
+	return cost.liteSaves() && cost.lite < max(room, slight)
 }
 
 // getsLite reports whether a viewer who is due the shortest ladder gets the lite rung in its place.
-func (c *Controller) getsLite(cost cost) bool {
-	return cost.liteSaves() && c.room() <= cost.adds[0]+c.slotTime(keptForLite)
+func (c *Controller) getsLite(cost cost, room time.Duration) bool {
+	return cost.liteSaves() && room <= cost.adds[0]+c.slotTime(keptForLite)
 }
 
 // prefersSource reports whether a viewer who is due the whole ladder gets its title's standby source in place of the

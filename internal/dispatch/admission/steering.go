@@ -25,6 +25,14 @@ const (
 	lossMemory, lostShare = 30 * time.Second, 0.25
 )
 
+// leastFlatness is the price of a lowest rung, over that of the highest, from which a step down counts as saving little.
+// Real video has about a half, since every rung decodes the source.
+const leastFlatness = 1.0 / 3
+
+// Advises reports whether players should be told that their waits are not their lines'. A quiet cluster keeps none
+// waiting. And where a lower rung costs far less, a player that steps down by itself gives the quickest relief.
+func (c *Controller) Advises() bool { return !c.Quiet() && c.budget.flatness >= leastFlatness }
+
 // steering is the moves that players have been told to make, and may yet.
 type steering struct {
 	moves   []*move // oldest first
@@ -56,16 +64,16 @@ func (c *Controller) Steer(now time.Time, present wire.Cap) wire.Cap {
 		v = &viewer{}
 	}
 	if !present.Capped && v.told.Capped { // a player need not say
-		present = v.told
+		present.Capped, present.Top = true, v.told.Top
 	}
-	v.polls = true
+	v.polls = present.Floor == 0 // steering can make little room at the cost of one who has a floor
 	v.told = c.nextCap(now, v, present)
 	return v.told
 }
 
 // nextCap gives the highest rung whose bits are worth their price, by the rule that gives new viewers their ladders.
 func (c *Controller) nextCap(now time.Time, v *viewer, present wire.Cap) wire.Cap {
-	need := c.Need() + c.share(c.steering.pending)
+	need := c.Need() + c.share(c.steering.pending) + c.marginFor(now, present.LowPriority)
 	if v.stream.Plan == nil { // it fetches nothing, or only what is saved
 		if c.limitAt(need+steerMargin, steerAt) == 1 {
 			return wire.Cap{Viewer: present.Viewer}
@@ -93,6 +101,7 @@ func (c *Controller) nextCap(now time.Time, v *viewer, present wire.Cap) wire.Ca
 	if to == from && !movedLately {
 		to = max(from, l.best(top, steerMargin))
 	}
+	to = max(to, l.floor(present))
 	stepsDown, stepsUp := to < l.watched && from >= l.watched, to > from && from == l.watched
 	if stepsDown || stepsUp {
 		v.uncapped = max(v.uncapped, v.stream.Price)
@@ -103,7 +112,7 @@ func (c *Controller) nextCap(now time.Time, v *viewer, present wire.Cap) wire.Ca
 	if to == top {
 		return wire.Cap{Viewer: present.Viewer}
 	}
-	return wire.Cap{Viewer: present.Viewer, Capped: true, Top: l.rungs[to].Rendition}
+	return wire.Cap{Viewer: present.Viewer, Capped: true, Top: l.rungs[to].Rendition.Quick()}
 }
 
 // ladder is the rungs among which one viewer can be moved, lowest first.
@@ -117,8 +126,9 @@ type ladder struct {
 
 func (c *Controller) ladderOf(now time.Time, v *viewer, need float64) *ladder {
 	s := &v.stream
-	l := &ladder{Controller: c, need: need, rungs: s.Plan.Ladder()}
-	if cheapest := s.Plan.Cheapest(); cheapest.Standby {
+	form := s.Key.Rendition.Form()
+	l := &ladder{Controller: c, need: need, rungs: s.Plan.LadderIn(form)}
+	if cheapest := s.Plan.CheapestIn(form); cheapest.Standby {
 		l.rungs = slices.Concat([]media.Track{*cheapest}, l.rungs)
 	}
 	own := s.Plan.Track(s.Key.Rendition)
@@ -144,9 +154,9 @@ func (c *Controller) ladderOf(now time.Time, v *viewer, need float64) *ladder {
 	return l
 }
 
-// find gives a rung's place, or -1.
+// find gives a rung's place, or -1. A cap names the quick rung, whatever form its viewer plays.
 func (l *ladder) find(r media.Rendition) int {
-	return slices.IndexFunc(l.rungs, func(t media.Track) bool { return t.Rendition == r })
+	return slices.IndexFunc(l.rungs, func(t media.Track) bool { return t.Rendition.Quick() == r.Quick() })
 }
 
 // best is the highest rung up to some top that would be worth its price, if so much more were booked.

@@ -20,7 +20,11 @@ type viewers struct {
 // emergedMemory is the number of viewers over which that share is averaged.
 const emergedMemory = 32
 
-func newViewers() viewers { return viewers{openings: map[wire.ViewerID]stream{}, emerged: 1} }
+func newViewers() viewers {
+	v := viewers{openings: map[wire.ViewerID]stream{}, emerged: 1}
+	v.byID.Memory = wire.LongestRest
+	return v
+}
 
 type viewer struct {
 	admitted *reservation
@@ -28,9 +32,10 @@ type viewer struct {
 	move     *move  // the last that it was told to make
 	told     wire.Cap
 	uncapped time.Duration // its price before it was steered down
-	stockAt  time.Time     // when its stream's Stock was read
-	lostAt   time.Time     // when it last met a lost segment
-	polls    bool          // it has asked to be steered
+	bookedAt time.Time
+	stockAt  time.Time // when its stream's Stock was read
+	lostAt   time.Time // when it last met a lost segment
+	polls    bool      // it has asked to be steered
 }
 
 // viewer finds or adds a viewer, and remembers it for a while longer.
@@ -46,7 +51,7 @@ func (c *Controller) viewer(now time.Time, id wire.ViewerID) *viewer {
 // isBooked reports whether a viewer has lately been on its way to an unsaved segment.
 func (c *Controller) isBooked(now time.Time, id wire.ViewerID) bool {
 	v, known := c.viewers.byID.Get(now, id)
-	return known && v.stream.Plan != nil
+	return known && now.Sub(v.bookedAt) <= 2*streamFor
 }
 
 // expect holds slot time for a viewer who was just admitted, until it asks for its first segment.
@@ -78,15 +83,16 @@ func (c *Controller) Begins(now time.Time, id wire.ViewerID, key media.Key, warm
 	return r.came, true
 }
 
-// move ends the booking of a viewer's last stream of video, as it goes on to another.
-func (c *Controller) move(now time.Time, next *Stream) {
+// move ends the booking of a viewer's last stream of video, as it goes on to another. It reports whether the viewer
+// has ever rested.
+func (c *Controller) move(now time.Time, next *Stream) (rests bool) {
 	if next.Viewer == 0 || next.Plan == nil {
-		return
+		return false
 	}
 	c.emerge(now, next.Viewer)
 	v := c.viewer(now, next.Viewer)
 	if c.alone(v) {
-		c.streams.drop(v.stream.Key)
+		rests = c.streams.wake(v.stream.Key)
 	}
 	if next.Key.Rendition != v.stream.Key.Rendition {
 		c.steering.settle(v.move)
@@ -102,7 +108,8 @@ func (c *Controller) move(now time.Time, next *Stream) {
 	}
 	overCap := v.told.Capped && next.Key.Rendition.Height() > v.told.Top.Height()
 	next.steerable = v.polls && !overCap
-	v.stream = *next
+	v.stream, v.bookedAt = *next, now
+	return rests
 }
 
 // alone reports whether a viewer's stream is booked, and for nobody else.
@@ -120,7 +127,7 @@ func (c *Controller) Opens(now time.Time, s Stream) {
 	}
 	c.dropOpening(s.Viewer)
 	s.In = min(s.In, wire.Horizon)
-	s.Price = scale(s.Price, c.viewers.emerged*c.sharingOf(now, s.Key.Title).borne(1/float64(Whole)))
+	s.Price = scale(s.Price, s.rate()*c.viewers.emerged*c.sharingOf(now, s.Key.Title).borne(1/float64(Whole)))
 	c.viewers.openings[s.Viewer] = stream{Stream: s, until: now.Add(openingLasts(s))}
 	c.streams.price[s.In] += s.Price
 }

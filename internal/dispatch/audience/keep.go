@@ -10,6 +10,7 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/wick-cluster/wick/internal/cluster/share"
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/media"
 )
@@ -19,7 +20,7 @@ import (
 const (
 	latelySetting = "audience/v1/lately"
 	pagePrefix    = "audience/v1/titles/"
-	pages         = 128
+	pages         = share.TitleSlices // so that one share writes each
 	// rowSize is a row of a page: four bytes of the hash, the title's arrivals, and those of all titles meanwhile.
 	rowSize = 6
 	// keptAtOnce is the bytes of pages after which Keep stops.
@@ -33,6 +34,7 @@ type lately struct {
 	Ladders [classes][rungs]float64   `cbor:"1,keyasint"`
 	Recent  float64                   `cbor:"2,keyasint"`
 	Titles  map[media.TitleID]float64 `cbor:"3,keyasint"`
+	Peak    peak                      `cbor:"4,keyasint"`
 }
 
 // keeper is the part of Popularity that goes to the ledger and comes back.
@@ -64,7 +66,7 @@ func unsqueeze(b byte) float64 { return math.Exp2(float64(b)/8) - 1 }
 
 func (p *Popularity) restore(now time.Time, s Settings) {
 	if kept := (lately{}); read(s, latelySetting, &kept) {
-		p.ladders, p.recent = kept.Ladders, kept.Titles
+		p.ladders, p.recent, p.peak = kept.Ladders, kept.Titles, kept.Peak
 		p.Recent.Add(now, kept.Recent)
 	}
 	p.rows = map[rowKey][2]byte{}
@@ -98,7 +100,7 @@ func (p *Popularity) Keep(now time.Time, all iter.Seq[*Interest]) []ledger.Setti
 		}
 	}
 	slices.SortFunc(busy, func(a, b *Interest) int { return cmp.Compare(b.Recent.At(now), a.Recent.At(now)) })
-	kept := lately{Ladders: p.ladders, Recent: p.Recent.At(now), Titles: map[media.TitleID]float64{}}
+	kept := lately{Ladders: p.ladders, Recent: p.Recent.At(now), Titles: map[media.TitleID]float64{}, Peak: p.peak}
 	for _, in := range busy[:min(len(busy), keptRecent)] {
 		kept.Titles[in.id] = in.Recent.At(now)
 	}

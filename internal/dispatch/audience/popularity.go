@@ -70,6 +70,7 @@ type Popularity struct {
 	errors         [classes][factors]float64
 	ladders        [classes][rungs]float64 // the share of a class's viewers who were offered each number of rungs
 	faded          time.Time
+	peak           peak
 	keeper
 }
 
@@ -122,6 +123,7 @@ func (p *Popularity) Arrive(now time.Time, in *Interest, offered int) {
 	ladders[offered-1] += 1.0 / ledBy
 	p.arrivals, in.arrivals, p.heard = p.arrivals+1, in.arrivals+1, p.heard+1
 	p.Recent.Add(now, 1)
+	p.peak.note(now, p.Recent.At(now))
 	in.Recent.Add(now, 1)
 	p.judge(now, in)
 }

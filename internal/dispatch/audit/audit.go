@@ -56,7 +56,9 @@ type Config struct {
 	CheckFirst bool
 	// Notebook, if set, is a file in which the names of the node's tracks outlast its process.
 	Notebook string
-	Log      *slog.Logger
+	// Host, if set, is the name under which members keep them for a node with no Notebook.
+	Host string
+	Log  *slog.Logger
 }
 
 // Auditor has a sample of one node's segments checked.
@@ -67,7 +69,7 @@ type Auditor struct {
 
 	mu        sync.Mutex
 	tracks    map[media.TitleID]struct{} // that the node has worked on, and not handed in
-	unwritten []string                   // those that the Notebook lacks
+	unwritten []media.TitleID            // those that the Notebook or the members lack
 	erred     string
 	busy      bool      // a sample is being checked
 	earliest  time.Time // no sample is taken before this
@@ -93,7 +95,7 @@ func (a *Auditor) Inherit(earlier *Auditor) {
 	earlier.mu.Lock()
 	defer earlier.mu.Unlock()
 	maps.Copy(a.tracks, earlier.tracks)
-	a.erred = earlier.erred
+	a.erred, a.unwritten = earlier.erred, earlier.unwritten
 	if a.erred != "" {
 		close(a.guilty)
 	}
@@ -104,11 +106,23 @@ func (a *Auditor) Run(ctx context.Context) {
 	if a.Notebook != "" {
 		go a.keepNotebook(ctx) // a disk that hangs must not hold up a stop
 	}
+	var running sync.WaitGroup
+	defer running.Wait()
+	depositing, stopDepositing := context.WithCancel(ctx)
+	defer stopDepositing()
+	if a.deposits() {
+		running.Go(func() { a.keepDepositing(depositing) })
+	}
 	for {
 		select {
 		case s := <-a.samples:
 			a.submit(ctx, s)
 		case <-a.guilty:
+			stopDepositing()
+			running.Wait() // or a deposit could follow the recall, and be listed again at a later conviction
+			if a.Host != "" {
+				running.Go(func() { a.recallDeposits(ctx) })
+			}
 			a.handInTracks(ctx)
 			return
 		case <-ctx.Done():

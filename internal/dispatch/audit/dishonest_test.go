@@ -18,6 +18,6 @@ func TestAWorkerThatLiesBetweenItsSamplesIsFound(t *testing.T) {
 		time.Sleep(10 * time.Second)
 		worker.Made(media.Key{Title: "b", Rendition: media.R720}, media.Sum([]byte("forged")))
 		time.Sleep(time.Hour)
-		known.Bug(t, "Should NOT be empty", func(t require.TestingT) { require.NotEmpty(t, worker.Erred()) })
+		known.Limit(t, "Should NOT be empty", func(t require.TestingT) { require.NotEmpty(t, worker.Erred()) })
 	})
 }

@@ -11,7 +11,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/wick-cluster/wick/internal/known"
 	"github.com/wick-cluster/wick/internal/media"
 )
 
@@ -44,10 +43,4 @@ func TestTheTracksFromBeforeARestartAreHandedInOnce(t *testing.T) {
 	a.forget(tracks)
 	require.NoError(t, a.writeNotebook())
 	require.Empty(t, New(cfg).tracks)
-}
-
-func TestAWorkerThatRestartsStillKnowsItsTracks(t *testing.T) {
-	ofWorker := Config{CheckFirst: true} // with no folder
-	New(ofWorker).Touched("a")
-	known.Bug(t, "does not contain", func(t require.TestingT) { require.Contains(t, New(ofWorker).tracks, media.TitleID("a")) })
 }

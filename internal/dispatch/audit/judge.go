@@ -36,7 +36,9 @@ type JudgeConfig struct {
 	Plan func(media.Key) (*media.Plan, error)
 	// Suspect records that a node may have made wrong bytes for some tracks.
 	Suspect func(ctx context.Context, node member.ID, tracks []media.TitleID) error
-	Metrics prometheus.Registerer
+	// Deposits is the folder for the tracks of workers that have none.
+	Deposits string
+	Metrics  prometheus.Registerer
 }
 
 type judge struct {
@@ -56,13 +58,20 @@ func (a *Auditor) Judge(c JudgeConfig) {
 		j.checks.WithLabelValues(string(v))
 	}
 	net := a.Members.Net
-	net.OpenToWorkers("POST "+checkPath, "POST "+suspectPath)
+	net.OpenToWorkers("POST "+checkPath, "POST "+suspectPath, "POST "+depositPath, "POST "+recallPath)
 	peer.HandleCall(net, checkPath, j.check)
 	peer.HandleCall(net, repeatPath, func(ctx context.Context, _ member.ID, key media.Key) (media.Digest, error) {
 		return j.repeat(ctx, key, true)
 	})
 	peer.HandleCall(net, suspectPath, func(ctx context.Context, from member.ID, tracks []media.TitleID) (struct{}, error) {
 		return struct{}{}, c.Suspect(ctx, from, tracks)
+	})
+	kept := &deposits{dir: c.Deposits}
+	peer.HandleCall(net, depositPath, func(_ context.Context, _ member.ID, d deposit) (struct{}, error) {
+		return struct{}{}, kept.add(d.Host, d.Tracks)
+	})
+	peer.HandleCall(net, recallPath, func(ctx context.Context, from member.ID, host string) (struct{}, error) {
+		return struct{}{}, kept.handIn(ctx, host, func(ctx context.Context, tracks []media.TitleID) error { return c.Suspect(ctx, from, tracks) })
 	})
 }
 

@@ -6,9 +6,7 @@ package audit
 import (
 	"context"
 	"errors"
-	"io/fs"
 	"os"
-	"strings"
 	"time"
 
 	"github.com/wick-cluster/wick/internal/media"
@@ -20,19 +18,21 @@ const writeEvery = time.Second
 
 // note counts a track among those that the node has worked on. The caller holds the lock.
 func (a *Auditor) note(track media.TitleID) {
-	if _, known := a.tracks[track]; !known && a.Notebook != "" {
-		a.unwritten = append(a.unwritten, string(track))
+	if _, known := a.tracks[track]; !known && a.keepsNames() {
+		a.unwritten = append(a.unwritten, track)
 	}
 	a.tracks[track] = struct{}{}
 }
 
+func (a *Auditor) keepsNames() bool { return a.Notebook != "" || a.deposits() }
+
 func (a *Auditor) readNotebook() {
-	text, err := os.ReadFile(a.Notebook)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+	tracks, err := readTracks(a.Notebook)
+	if err != nil {
 		a.Log.Warn("can't read which tracks this node worked on before it started", "error", err)
 	}
-	for name := range strings.FieldsSeq(string(text)) {
-		a.tracks[media.TitleID(name)] = struct{}{}
+	for _, name := range tracks {
+		a.tracks[name] = struct{}{}
 	}
 }
 
@@ -60,7 +60,7 @@ func (a *Auditor) writeNotebook() error {
 	if err != nil {
 		return err
 	}
-	_, err = file.WriteString("\n" + strings.Join(names, "\n")) // the line before may be torn
+	_, err = file.WriteString(lines(names))
 	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
 		return err
 	}

@@ -30,6 +30,7 @@ func (t *term) listBuilds() {
 		}
 		t.post(func(now time.Time) {
 			t.builds = builds
+			t.describeFleet(now)
 			_, titles := t.missingBuilds(now)
 			t.metrics.unbuilt.Set(float64(titles))
 		})

@@ -1,8 +1,10 @@
-// Package coordinator runs the scheduler on whichever node leads Raft, for as long as it does.
+// Package coordinator runs the scheduler: as the coordinator while this node leads Raft, and as a deputy while it holds
+// a share. The coordinator of a cluster that has one share is that share's deputy.
 //
-// Packages queue and admission make the decisions, and have no goroutines, clock or network. This package supplies
-// those. For each epoch it starts a term (term.go), whose one goroutine takes rounds from the inbox and steps the
-// queue. Other goroutines send the queue's messages, commit its claims and plan prewarm.
+// Packages queue, admission, holders and sharing make the decisions, and have no goroutines, clock or network. This
+// package supplies those. For each epoch it starts an office (office.go), which keeps the members and the table of
+// shares. For each lease of a share it starts a term (deputy.go, term.go), whose one goroutine takes rounds from the
+// inbox and steps the queue. Other goroutines send the queue's messages, commit its claims and plan prewarm.
 package coordinator
 
 import (
@@ -16,24 +18,32 @@ import (
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/cluster/peer"
+	"github.com/wick-cluster/wick/internal/cluster/share"
 	"github.com/wick-cluster/wick/internal/dispatch/inbox"
-	"github.com/wick-cluster/wick/internal/dispatch/prewarm"
 	"github.com/wick-cluster/wick/internal/dispatch/queue"
+	"github.com/wick-cluster/wick/internal/dispatch/sharing"
 	"github.com/wick-cluster/wick/internal/dispatch/wire"
 	"github.com/wick-cluster/wick/internal/encode"
 	"github.com/wick-cluster/wick/internal/ledger"
+	"github.com/wick-cluster/wick/internal/ledger/commit"
 	"github.com/wick-cluster/wick/internal/media"
-	"github.com/wick-cluster/wick/internal/sleep"
 )
 
-var errNotCoordinator = errors.New("this node is not the coordinator")
+var (
+	errNotCoordinator = errors.New("this node is not the coordinator")
+	errNoShare        = errors.New("this node runs no queue")
+)
 
-// Consensus is the replicated log, as its leader uses it.
+// Consensus is the replicated log, as its leader and the deputies use it.
 type Consensus interface {
+	Leader() (member.ID, member.Epoch)
+	Lag() time.Duration
+	Barrier(context.Context) error
 	OnLeader(func(member.ID, member.Epoch))
 	OnLead(func(ctx context.Context, epoch member.Epoch))
 	Submit(epoch member.Epoch, data []byte, done func(result any, err error))
 	QuorumAge() time.Duration
+	MajorityLikely() bool
 	Degraded() member.Set
 	Resign(context.Context) error
 	Members() []member.Member
@@ -41,24 +51,32 @@ type Consensus interface {
 
 // Ledger is what the coordinator reads of the replicated state.
 type Ledger interface {
-	Has(member.Version) bool
 	TicketKey() []byte
+	Upgraded() bool
 	inbox.Ledger
-	prewarm.Ledger
+	sharing.Ledger
 	Setting(name string) ([]byte, bool)
 	Settings(prefix string) []ledger.Setting
 	Encode(ledger.Command) ([]byte, error)
+	Shares() *share.Table
+	Boot(member.ID) member.Boot
+	Watch(func(ledger.Change))
 }
 
 // Config wires a Coordinator.
 type Config struct {
 	Self      member.ID
+	Boot      member.Boot
 	Net       *peer.Network
 	Consensus Consensus
 	Ledger    Ledger
+	Commit    *commit.Client
 	Cost      func(encode.Part) encode.Cost
-	Prewarm   bool // warm the catalogue in the background; pinned titles are warmed either way
-	Log       *slog.Logger
+	Prewarm   func() bool // whether to warm the catalogue in the background, if set; pinned titles are warmed either way
+	// Played, if set, gives those of some titles whose video any node has lately sent.
+	Played     func(context.Context, []media.TitleID) []media.TitleID
+	HasArchive func() bool // whether saved segments are written to one, if set
+	Log        *slog.Logger
 	// Fleet is what this node last heard from any coordinator.
 	Fleet func() wire.Fleet
 	// Metrics gets wick_segments_saved_total, among others.
@@ -67,28 +85,27 @@ type Config struct {
 	StaleEpoch prometheus.Counter
 }
 
-// Coordinator waits for this node to lead.
+// Coordinator waits for this node to lead, or to be given a share.
 type Coordinator struct {
 	Config
 	metrics metrics
+	office  atomic.Pointer[office]
 	term    atomic.Pointer[term]
+	changed chan struct{} // says that the node may hold another share now
 
 	predecessor atomic.Uint32 // the last other node that led
 }
 
-// New returns a coordinator. It needs no running: consensus starts and ends each term.
+// New returns a coordinator. It runs no queue until Run is called.
 func New(config Config) *Coordinator {
-	c := &Coordinator{Config: config, metrics: newMetrics(config.Metrics, config.StaleEpoch)}
+	c := &Coordinator{Config: config, metrics: newMetrics(config.Metrics, config.StaleEpoch), changed: make(chan struct{}, 1)}
 	c.Net.Handle(peer.Uplink, c.receive)
-	peer.HandleCall(c.Net, wire.OverviewPath, func(ctx context.Context, _ member.ID, _ struct{}) (wire.Overview, error) {
-		return c.informedOverview(ctx)
-	})
 	c.Net.OpenChannelToWorkers(peer.Uplink)
-	peer.HandleCall(c.Net, wire.WorkersPath, func(ctx context.Context, _ member.ID, _ struct{}) ([]wire.NodeState, error) {
-		return inspect(ctx, c, func(t *term, now time.Time) []wire.NodeState { return t.queue.Guests(now) })
-	})
-	peer.HandleCall(c.Net, wire.JobsPath, func(ctx context.Context, _ member.ID, id media.TitleID) ([]wire.JobState, error) {
-		return inspect(ctx, c, func(t *term, _ time.Time) []wire.JobState { return t.queue.Jobs(id) })
+	c.answerOperators()
+	c.Ledger.Watch(func(change ledger.Change) {
+		if change.Shares || change.Restored {
+			c.noteChange()
+		}
 	})
 	c.Consensus.OnLeader(func(id member.ID, _ member.Epoch) {
 		if id != member.None && id != c.Self {
@@ -101,31 +118,59 @@ func New(config Config) *Coordinator {
 
 func (c *Coordinator) lead(ctx context.Context, epoch member.Epoch) {
 	c.Log.Info("became the coordinator", "epoch", epoch)
-	t := newTerm(ctx, c, epoch)
-	c.term.Store(t)
-	defer c.term.CompareAndSwap(t, nil)
-	t.run()
-	c.metrics.unbuilt.Set(0)
+	o := newOffice(ctx, c, epoch)
+	c.office.Store(o)
+	c.noteChange()
+	context.AfterFunc(ctx, func() {
+		c.office.CompareAndSwap(o, nil)
+		c.noteChange()
+	})
+	o.run()
 	c.Log.Info("no longer the coordinator", "epoch", epoch)
 }
 
-// receive runs on the sender's connection. It answers a heartbeat at once, and leaves the rest of a demand to its reader.
+// receive runs on the sender's connection.
 func (c *Coordinator) receive(from member.ID, data []byte) {
-	t := c.term.Load()
-	if t == nil {
-		return
-	}
 	var m wire.Uplink
 	if err := wire.Decode(data, &m); err != nil {
 		c.Log.Warn("dropped a message to the coordinator", "from", from, "error", err)
 		return
 	}
-	if from.Role() == member.RoleWorker { // it serves no viewers, and must not book their slots
-		m.Demand = nil
+	if from.Role() == member.RoleWorker { // it serves no viewers, and must neither book their slots nor pass for a deputy
+		m = wire.Uplink{Report: m.Report, Results: m.Results, Share: m.Share}
 	}
 	now := time.Now()
+	if o := c.office.Load(); o != nil {
+		o.receive(now, from, &m)
+	}
+	t := c.term.Load()
+	if t != nil && m.Briefing != nil {
+		t.link.Hear(m.Briefing)
+	}
+	if t != nil && m.Share == t.inbox.Authority().Share {
+		t.receive(now, from, &m)
+	}
+}
+
+func (o *office) receive(now time.Time, from member.ID, m *wire.Uplink) {
+	o.holders.Hear(now, from, m)
+	if m.Report != nil && !m.Report.FollowsShares && o.Ledger.Shares().Divided() {
+		o.complain.Do(func() {
+			o.Log.Warn("a worker stays idle", "worker", from, "host", m.Report.Host, "reason", queue.TooOldForShares)
+		})
+	}
+	if m.Load == nil {
+		return
+	}
+	if b := o.brief(m.Load); b != nil {
+		o.Net.Send(from, peer.Uplink, wire.Encode(wire.Uplink{Briefing: b}))
+	}
+}
+
+// receive answers a heartbeat at once, and leaves the rest of a demand to its reader.
+func (t *term) receive(now time.Time, from member.ID, m *wire.Uplink) {
 	if m.Demand != nil && m.Demand.Sent > 0 {
-		c.Net.SendSoon(from, peer.Answers, wire.Encode(t.inbox.Heartbeat(now, m.Demand, c.Consensus.QuorumAge())))
+		t.Net.SendSoon(from, peer.Answers, wire.Encode(t.inbox.Heartbeat(now, m.Demand, t.quorumAge(now))))
 	}
 	if m.Demand != nil {
 		t.readers.add(t.ctx, unreadDemand{from: from, arrived: now, demand: m.Demand})
@@ -134,48 +179,20 @@ func (c *Coordinator) receive(from member.ID, data []byte) {
 	if m.Report == nil && len(m.Results) == 0 {
 		return
 	}
-	if m.Report != nil && from == c.Self {
-		m.Report.Slots = max(0, m.Report.Slots-len(c.Net.Members())/nodesPerSlot)
+	if m.Report != nil && from == t.Self {
+		m.Report.Slots = max(0, m.Report.Slots-len(t.Net.Members())/nodesPerSlot)
 	}
-	if t.inbox.Put(now, from, &m) {
+	if t.inbox.Put(now, from, m) {
 		t.wake()
 	}
 }
 
-// informedOverview waits until every live node has had time to report, since one that has not would show as down.
-func (c *Coordinator) informedOverview(ctx context.Context) (wire.Overview, error) {
-	for {
-		o, err := inspect(ctx, c, func(t *term, now time.Time) *wire.Overview {
-			if !t.queue.Informed(now) {
-				return nil
-			}
-			return new(t.overview(now))
-		})
-		switch {
-		case err != nil:
-			return wire.Overview{}, err
-		case o != nil:
-			return *o, nil
-		case !sleep.For(ctx, queue.TickEvery):
-			return wire.Overview{}, ctx.Err()
-		}
+// submit puts a command in the log, if this node still leads in the epoch.
+func (c *Coordinator) submit(epoch member.Epoch, command ledger.Command, done func(result any, err error)) {
+	data, err := c.Ledger.Encode(command)
+	if err != nil {
+		done(nil, err)
+		return
 	}
-}
-
-// inspect reads the queue on its own goroutine.
-func inspect[T any](ctx context.Context, c *Coordinator, read func(*term, time.Time) T) (value T, err error) {
-	t := c.term.Load()
-	if t == nil {
-		return value, errNotCoordinator
-	}
-	reply := make(chan T, 1)
-	t.post(func(now time.Time) { reply <- read(t, now) })
-	select {
-	case value = <-reply:
-		return value, nil
-	case <-t.ctx.Done():
-		return value, errNotCoordinator
-	case <-ctx.Done():
-		return value, ctx.Err()
-	}
+	c.Consensus.Submit(epoch, data, done)
 }

@@ -16,7 +16,7 @@ func TestOnlyAMemberAsksForSegments(t *testing.T) {
 		term := trappedTerm(t, func(encode.Part) encode.Cost { return encode.Cost{} })
 		term.term.Store(term)
 		ask := wire.Ask{Key: media.Key{Title: "film"}, Need: wire.Segment, Start: wire.Starts}
-		term.receive(from, wire.Encode(wire.Uplink{Demand: &wire.Demand{Asks: []wire.Ask{ask}}}))
+		term.Coordinator.receive(from, wire.Encode(wire.Uplink{Demand: &wire.Demand{Asks: []wire.Ask{ask}}}))
 		unread := 0
 		for _, queue := range term.readers {
 			unread += len(queue)

@@ -25,7 +25,7 @@ func newMetrics(registry prometheus.Registerer, stale prometheus.Counter) metric
 	}
 	m := metrics{
 		stale:      stale,
-		saved:      counter("wick_segments_saved_total", "Segments recorded while this node was the coordinator."),
+		saved:      counter("wick_segments_saved_total", "Segments recorded by this node's queue, as the coordinator or as a deputy."),
 		video:      counter("wick_video_segments_saved_total", "Those of wick_segments_saved_total that are neither sound nor subtitles."),
 		rebuilt:    counter("wick_segments_rebuilt_total", "Saved segments encoded again because no copy was in reach."),
 		extended:   counter("wick_run_segments_total", "Segments that a large cluster leased as part of a run, with no job."),
@@ -33,15 +33,15 @@ func newMetrics(registry prometheus.Registerer, stale prometheus.Counter) metric
 		expired:    counter("wick_leases_expired_total", "Leases taken from workers that were silent or faulty."),
 		mismatches: counter("wick_hash_mismatches_total", "Encodes whose bytes differed from the recorded ones."),
 		failed:     counter("wick_segments_failed_total", "Segments given up on after repeated failures."),
-		busy:       counter("wick_coordinator_busy_seconds_total", "Time that the coordinator's one goroutine spent working. Its rate can't pass 1."),
+		busy:       counter("wick_coordinator_busy_seconds_total", "Time that the one goroutine of this node's queue spent working. Its rate can't pass 1."),
 		worst:      new(atomic.Pointer[lag]),
 		unbuilt: promauto.With(registry).NewGauge(prometheus.GaugeOpts{
-			Name: "wick_titles_without_encoder", Help: "Titles whose encoder no live node has. Only the coordinator counts them.",
+			Name: "wick_titles_without_encoder", Help: "Titles whose encoder no live node has. Only the coordinator counts them, or each deputy those of its share.",
 		}),
 	}
 	m.worst.Store(&lag{})
 	promauto.With(registry).NewGaugeFunc(prometheus.GaugeOpts{
-		Name: "wick_coordinator_lag_seconds", Help: "The longest that the coordinator has left a request unread, in the last two seconds.",
+		Name: "wick_coordinator_lag_seconds", Help: "The longest that this node's queue has left a request unread, in the last two seconds.",
 	}, func() float64 { return m.worst.Load().at(time.Now()).Seconds() })
 	for _, class := range wire.Classes {
 		labelled := promauto.With(prometheus.WrapRegistererWith(prometheus.Labels{"class": class.String()}, registry))

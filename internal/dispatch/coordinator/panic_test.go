@@ -12,9 +12,10 @@ import (
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/cluster/peer/peertest"
+	"github.com/wick-cluster/wick/internal/cluster/share"
+	"github.com/wick-cluster/wick/internal/dispatch/queue"
 	"github.com/wick-cluster/wick/internal/dispatch/wire"
 	"github.com/wick-cluster/wick/internal/encode"
-	"github.com/wick-cluster/wick/internal/known"
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/media"
 )
@@ -44,7 +45,7 @@ type resigning struct {
 
 func (r resigning) Resign(context.Context) error { r.resign(); return nil }
 
-func (resigning) Degraded() member.Set { return nil }
+func (resigning) QuorumAge() time.Duration { return 0 }
 
 func (resigning) Submit(member.Epoch, []byte, func(any, error)) {}
 
@@ -56,11 +57,13 @@ func trappedTerm(t *testing.T, cost func(encode.Part) encode.Cost) *term {
 	require.NoError(t, err)
 	ctx, resign := context.WithCancel(t.Context())
 	config := Config{
-		Self: 1, Consensus: resigning{resign: resign}, Ledger: trapped{l}, Cost: cost, Prewarm: true,
+		Self: 1, Consensus: resigning{resign: resign}, Ledger: trapped{l}, Cost: cost, Prewarm: func() bool { return true },
 		Log: slog.New(slog.NewTextHandler(t.Output(), nil)), Fleet: func() wire.Fleet { return wire.Fleet{} },
 	}
 	stale := prometheus.NewCounter(prometheus.CounterOpts{Name: "stale"})
-	return newTerm(ctx, &Coordinator{Config: config, metrics: newMetrics(prometheus.NewRegistry(), stale)}, 1)
+	c := &Coordinator{Config: config, metrics: newMetrics(prometheus.NewRegistry(), stale)}
+	c.office.Store(newOffice(ctx, c, 1))
+	return newTerm(ctx, c, queue.Config{Self: 1, Epoch: 1, Lease: share.FirstLease(1)})
 }
 
 func TestPrewarmGoesOnWithoutATitleThatMakesItPanic(t *testing.T) {
@@ -104,8 +107,8 @@ func TestARequestForATitleThatMakesTheLedgerPanicEndsNoCoordinator(t *testing.T)
 	require.NotPanics(t, func() { term.inbox.Records(now, []media.Key{{Title: "trap"}}) }, "after a commit")
 }
 
-// Viewers repeat their requests to the next coordinator, whose queue would meet the same bug.
-func TestAPanicOfTheQueueCostsNoElection(t *testing.T) {
+// A panic may leave the queue half changed. The next coordinator builds its own from the viewers' requests.
+func TestAQueueThatHasPanickedTakesNoFurtherEvent(t *testing.T) {
 	term := trappedTerm(t, func(encode.Part) encode.Cost { return encode.Cost{} })
 	term.Net = peertest.New(t, 3).Net(1)
 	wentOn := false
@@ -114,6 +117,7 @@ func TestAPanicOfTheQueueCostsNoElection(t *testing.T) {
 		wentOn = true
 		_ = term.Consensus.Resign(term.ctx) // which ends the test
 	})
-	term.run()
-	known.Bug(t, "Should be true", func(t require.TestingT) { require.True(t, wentOn) })
+	require.NotPanics(t, term.run, "the node lives on")
+	require.False(t, wentOn)
+	require.Error(t, term.ctx.Err(), "it has resigned")
 }

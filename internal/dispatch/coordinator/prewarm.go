@@ -13,6 +13,7 @@ import (
 	"github.com/wick-cluster/wick/internal/dispatch/admission"
 	"github.com/wick-cluster/wick/internal/dispatch/prewarm"
 	"github.com/wick-cluster/wick/internal/dispatch/queue"
+	"github.com/wick-cluster/wick/internal/dispatch/sharing"
 	"github.com/wick-cluster/wick/internal/dispatch/wire"
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/media"
@@ -26,6 +27,7 @@ type news struct {
 	admitted []admission.Viewer
 	missed   []media.Key
 	rests    []queue.Rest
+	played   []media.TitleID
 }
 
 func (n *news) tell(now time.Time, planner *prewarm.Planner) {
@@ -38,6 +40,7 @@ func (n *news) tell(now time.Time, planner *prewarm.Planner) {
 	for _, rest := range n.rests {
 		planner.Rest(rest.Title, rest.Until)
 	}
+	planner.Played(n.played)
 }
 
 // A batch has something for pinned titles, and something for the rest.
@@ -46,12 +49,15 @@ type batch[T any] struct{ pinned, rest T }
 // feeder passes news from the term to the goroutine that plans prewarm, which reads far too
 // much of the ledger to share the term's.
 type feeder struct {
-	mu      sync.Mutex
-	room    batch[int]
-	heard   news
-	needs   atomic.Pointer[[]prewarm.Need] // as the planner last listed them
-	outlook atomic.Pointer[prewarm.Outlook]
-	broken  []ledger.Setting // as the planner's goroutine last saw them
+	mu       sync.Mutex
+	room     batch[int]
+	heard    news
+	needs    atomic.Pointer[[]prewarm.Need] // as the planner last listed them
+	unproven atomic.Pointer[[]media.TitleID]
+	outlook  atomic.Pointer[prewarm.Outlook]
+	fleet    atomic.Pointer[prewarm.Fleet]
+	titles   sharing.Titles   // the planner's
+	broken   []ledger.Setting // as the planner's goroutine last saw them
 }
 
 func (f *feeder) carries(slots float64) *wire.Audience {
@@ -87,7 +93,7 @@ func (f *feeder) take() (heard news, room batch[int]) {
 
 // feedPrewarm keeps the queue's prewarm tier topped up until the term ends.
 func (t *term) feedPrewarm() {
-	planner := prewarm.New(time.Now(), t.Ledger)
+	var planner *prewarm.Planner
 	ticker := time.NewTicker(prewarm.FeedEvery)
 	defer ticker.Stop()
 	for feeds := 0; ; feeds++ {
@@ -95,6 +101,9 @@ func (t *term) feedPrewarm() {
 		case <-t.ctx.Done():
 			return
 		case <-ticker.C:
+		}
+		if titles := sharing.TitlesOf(t.Ledger.Shares(), t.inbox.Authority().Share); planner == nil || titles != t.feeder.titles {
+			planner, t.feeder.titles = prewarm.New(time.Now(), titles.Within(t.Ledger)), titles
 		}
 		err := contain.Run(func() error { return t.feed(planner, feeds%pinsEvery == 0) })
 		if errors.Is(err, contain.ErrPanic) {
@@ -112,14 +121,18 @@ func (t *term) feedPrewarm() {
 func (t *term) feed(planner *prewarm.Planner, withPins bool) error {
 	heard, room := t.feeder.take()
 	heard.tell(time.Now(), planner)
-	t.set(planner.Keep(time.Now()))
+	t.set(t.feeder.titles.Kept(planner.Keep(time.Now())))
 	if withPins {
+		if fleet := t.feeder.fleet.Load(); fleet != nil {
+			planner.SetFleet(*fleet)
+		}
 		t.endRestsOfMended(planner)
 		t.unpin(planner.Pin(t.pins()))
 		t.feeder.needs.Store(new(planner.Needs()))
+		t.feeder.unproven.Store(new(planner.Unproven()))
 		t.feeder.outlook.Store(planner.Outlook())
 	}
-	if _, paused := t.Ledger.Setting(ledger.PrewarmPaused); paused || !t.Prewarm {
+	if _, paused := t.Ledger.Setting(ledger.PrewarmPaused); paused || t.Prewarm == nil || !t.Prewarm() {
 		room.rest = 0
 	}
 	pinned, pinErr := planner.NextPinned(time.Now(), room.pinned)
@@ -150,7 +163,7 @@ func (t *term) endRestsOfMended(planner *prewarm.Planner) {
 // offer returns once the queue has the keys, so that the next figure for its room counts them.
 func (t *term) offer(keys batch[[]media.Key]) {
 	pinned, rest := t.inbox.Look(time.Now(), keys.pinned), t.inbox.Look(time.Now(), keys.rest)
-	_, _ = inspect(t.ctx, t.Coordinator, func(t *term, now time.Time) struct{} { // fails only as the term ends
+	_, _ = inspect(t.ctx, t, func(t *term, now time.Time) struct{} { // fails only as the term ends
 		t.queue.Prewarm(now, media.Pinned, pinned)
 		t.queue.Prewarm(now, media.Prewarm, rest)
 		t.feeder.setRoom(t.queue)
@@ -158,28 +171,34 @@ func (t *term) offer(keys batch[[]media.Key]) {
 	})
 }
 
-// pins lists the titles that an operator wants warm, in the order asked.
-func (t *term) pins() (ids []media.TitleID) {
-	settings := slices.Clone(t.Ledger.Settings(ledger.WarmPrefix))
+// pins lists the share's titles that an operator wants warm, in the order asked.
+func (t *term) pins() (pins []prewarm.Pin) {
+	settings := slices.Concat(t.Ledger.Settings(ledger.WarmPrefix), t.Ledger.Settings(ledger.WarmPreparedPrefix))
 	slices.SortStableFunc(settings, func(a, b ledger.Setting) int { return bytes.Compare(a.Value, b.Value) })
 	for _, s := range settings {
-		ids = append(ids, media.TitleID(strings.TrimPrefix(s.Name, ledger.WarmPrefix)))
+		_, id, _ := strings.Cut(s.Name, "/")
+		pins = append(pins, prewarm.Pin{ID: media.TitleID(id), Prepared: strings.HasPrefix(s.Name, ledger.WarmPreparedPrefix)})
 	}
-	return ids
+	return slices.DeleteFunc(pins, func(pin prewarm.Pin) bool { return !t.feeder.titles.Has(pin.ID) })
 }
 
 // unpin removes the pins of titles that are saved.
-func (t *term) unpin(ids []media.TitleID) {
+func (t *term) unpin(pins []prewarm.Pin) {
 	var settings []ledger.Setting
-	for _, id := range ids {
-		settings = append(settings, ledger.Setting{Name: ledger.WarmPrefix + string(id)})
+	for _, pin := range pins {
+		settings = append(settings, ledger.Setting{Name: settingOf(pin)})
 	}
 	t.set(settings)
 }
 
 // set changes settings without waiting. Whatever fails is written again later.
 func (t *term) set(settings []ledger.Setting) {
-	if len(settings) > 0 {
-		t.submit(ledger.Command{Settings: settings}, func(any, error) {})
+	if len(settings) == 0 {
+		return
 	}
+	command := ledger.Command{Settings: settings}
+	if own := t.inbox.Authority(); !own.IsFirst() {
+		command.Authority = &own
+	}
+	t.propose(command, func(*ledger.Result) {})
 }

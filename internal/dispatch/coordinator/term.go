@@ -14,6 +14,7 @@ import (
 	"github.com/wick-cluster/wick/internal/contain"
 	"github.com/wick-cluster/wick/internal/dispatch/inbox"
 	"github.com/wick-cluster/wick/internal/dispatch/queue"
+	"github.com/wick-cluster/wick/internal/dispatch/sharing"
 	"github.com/wick-cluster/wick/internal/dispatch/wire"
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/sleep"
@@ -23,47 +24,55 @@ import (
 // spare it would fall behind, and with it every start.
 const nodesPerSlot = 250
 
-// A term is one epoch of one coordinator. One goroutine owns its queue.
+// A term is one lease of one share. One goroutine owns its queue.
 //
-// It never checks that it still leads before it acts, since that could change a moment later.
-// Workers and the ledger check the epoch.
+// It never checks that the lease still stands before it acts, since that could change a moment later.
+// Workers and the ledger check that.
 type term struct {
 	*Coordinator
-	ctx     context.Context
-	epoch   member.Epoch
-	readers demandReaders
-	inbox   *inbox.Inbox
-	mail    chan struct{} // says that the inbox has something that should not wait for a tick
-	events  chan func(now time.Time)
-	outbox  chan queue.Effects
-	queue   *queue.Queue
-	feeder  *feeder
-	builds  map[string]needed
-	members []member.Member
+	ctx        context.Context
+	firstEpoch member.Epoch // in which the lease was given
+	readers    demandReaders
+	link       *sharing.Link
+	inbox      *inbox.Inbox
+	mail       chan struct{} // says that the inbox has something that should not wait for a tick
+	events     chan func(now time.Time)
+	outbox     chan queue.Effects
+	queue      *queue.Queue
+	feeder     *feeder
+	builds     map[string]needed
+	members    []member.Member
 	// A library that has gone fails title after title, so only some failures are logged.
 	alarms   *rate.Limiter
 	unlogged int
 }
 
-func newTerm(ctx context.Context, c *Coordinator, epoch member.Epoch) *term {
-	now, reads := time.Now(), newContainedLedger(c.Ledger, c.Log)
-	return &term{
-		Coordinator: c, ctx: ctx, epoch: epoch, inbox: inbox.New(now, epoch, reads, c.Cost), mail: make(chan struct{}, 1),
-		events: make(chan func(time.Time), 64), outbox: make(chan queue.Effects, 64),
-		queue:   queue.New(now, queue.Config{Self: c.Self, Epoch: epoch, Policy: queue.DefaultPolicy(), Fleet: c.Fleet(), Predecessor: member.ID(c.predecessor.Swap(0))}),
-		readers: newDemandReaders(), feeder: &feeder{}, alarms: rate.NewLimiter(rate.Every(10*time.Second), 20),
+func newTerm(ctx context.Context, c *Coordinator, config queue.Config) *term {
+	now, reads, table := time.Now(), newContainedLedger(c.Ledger, c.Log), c.Ledger.Shares()
+	config.Policy = queue.DefaultPolicy()
+	if !table.Divided() {
+		config.Fleet, config.Predecessor = c.Fleet(), member.ID(c.predecessor.Swap(0))
 	}
+	t := &term{
+		Coordinator: c, ctx: ctx, firstEpoch: config.Epoch, inbox: inbox.New(now, config.Epoch, reads, c.Cost), mail: make(chan struct{}, 1),
+		events: make(chan func(time.Time), 64), outbox: make(chan queue.Effects, 64), queue: queue.New(now, config),
+		link: sharing.NewLink(now, config.Lease), readers: newDemandReaders(), feeder: &feeder{}, alarms: rate.NewLimiter(rate.Every(10*time.Second), 20),
+	}
+	t.queue.Follow(table)
+	t.inbox.Publish(inbox.Pulse{At: now, Authority: t.queue.Authority()})
+	return t
 }
 
 func (t *term) run() {
 	var wg sync.WaitGroup
+	defer t.metrics.unbuilt.Set(0)
 	defer wg.Wait()
 	defer close(t.outbox)
 	wg.Go(t.feedPrewarm)
 	wg.Go(t.listBuilds)
+	wg.Go(t.askForPlays)
 	wg.Go(t.watchdog)
 	wg.Go(func() { t.readers.run(t.ctx, t.readDemand) })
-	wg.Go(t.createTicketKey)
 	wg.Go(func() {
 		for effects := range t.outbox {
 			t.carryOut(effects)
@@ -111,6 +120,7 @@ func (t *term) schedule() {
 		ended := time.Now()
 		wake.Reset(min(tick.Sub(ended), cmp.Or(effects.Wake, queue.TickEvery)))
 		t.metrics.busy.Add(ended.Sub(now).Seconds())
+		t.link.Worked(ended.Sub(now))
 		if !round.More {
 			time.Sleep(t.queue.Pause())
 		}
@@ -130,12 +140,13 @@ func (t *term) wake() {
 	}
 }
 
-// watchdog hands the cluster to another node if the queue hangs while consensus works.
+// watchdog hands the cluster to another node if the queue hangs while consensus works. One share of several is
+// given to another deputy for its silence.
 func (t *term) watchdog() {
 	// After a pause of the whole process, the queue needs a moment to show that it lives.
 	for was := false; sleep.For(t.ctx, inbox.HungAfter/4); {
 		hung := t.inbox.Hung(time.Now())
-		if hung && was {
+		if hung && was && t.soleOffice() != nil {
 			t.Log.Error("the coordinator's queue hangs, so this node resigns")
 			_ = t.Consensus.Resign(t.ctx) // if there is no successor, it is tried again
 		}
@@ -147,9 +158,12 @@ func (t *term) watchdog() {
 func (t *term) announce() {
 	members := t.Consensus.Members()
 	t.queue.SetMembers(members)
-	orders, answers := wire.Encode(wire.Orders{Epoch: t.epoch}), wire.Encode(wire.Answers{Epoch: t.epoch})
+	own, table := t.queue.Authority(), t.Ledger.Shares()
+	orders, answers := wire.Encode(wire.OrdersOf(own)), wire.Encode(wire.AnswersOf(own))
 	for _, m := range members {
-		t.Net.Send(m.ID, peer.Orders, orders)
+		if table.OfWorker(m.ID) == own.Share {
+			t.Net.Send(m.ID, peer.Orders, orders)
+		}
 		t.Net.Send(m.ID, peer.Answers, answers)
 	}
 }
@@ -159,10 +173,7 @@ func (t *term) tick(now time.Time) {
 		t.members = members
 		t.queue.SetMembers(members)
 	}
-	if t.Ledger.Has(member.Version6) {
-		t.queue.SetDegraded(t.Consensus.Degraded())
-	}
-	t.inbox.Publish(t.queue.Tick(now))
+	t.pulse(now)
 	t.feeder.setRoom(t.queue)
 }
 
@@ -174,32 +185,13 @@ func (t *term) post(event func(now time.Time)) {
 	}
 }
 
-// submit puts a command in the log, if this term still leads.
-func (t *term) submit(command ledger.Command, done func(result any, err error)) {
-	data, err := t.Ledger.Encode(command)
-	if err != nil {
-		done(nil, err)
-		return
-	}
-	t.Consensus.Submit(t.epoch, data, done)
-}
-
 // carryOut encodes and sends, on a goroutine of its own.
 func (t *term) carryOut(e queue.Effects) {
 	for _, a := range e.Answers {
-		if a.Message.Unrecorded != nil && !t.Ledger.Has(member.Version6) {
-			a.Message.Unrecorded = nil
-		}
 		send(t.Net, peer.Answers, a)
 	}
 	if batch := e.Commit; batch != nil {
-		t.submit(batch.Command, func(result any, _ error) {
-			verdicts, _ := result.(*ledger.Result) // nil after an error
-			go func() {
-				after := t.inbox.Records(time.Now(), batch.KeysOfJobs())
-				t.post(func(now time.Time) { t.queue.Committed(now, batch, verdicts, after) })
-			}()
-		})
+		t.propose(batch.Command, func(result *ledger.Result) { go t.committed(batch, result) })
 	}
 	for _, o := range e.Orders {
 		send(t.Net, peer.Orders, o)
@@ -226,20 +218,12 @@ func send[M any](net *peer.Network, ch peer.Channel, m queue.Addressed[M]) {
 	}
 }
 
-// overview describes every member, including those that have not reported in this epoch.
+// overview describes the share.
 func (t *term) overview(now time.Time) wire.Overview {
 	o := t.queue.Overview(now)
 	missing, _ := t.missingBuilds(now)
 	o.Failures = append(missing, o.Failures...)
 	o.Carries = t.feeder.carries(t.queue.ReferenceSlots())
-	reported := o.Nodes
-	o.Nodes = nil
-	for _, m := range t.Consensus.Members() {
-		node := wire.NodeState{ID: m.ID}
-		if i, ok := slices.BinarySearchFunc(reported, m.ID, func(n wire.NodeState, id member.ID) int { return int(n.ID) - int(id) }); ok {
-			node = reported[i]
-		}
-		o.Nodes = append(o.Nodes, node)
-	}
+	o.Prepared = t.feeder.prepared()
 	return o
 }

@@ -10,6 +10,7 @@ package directory
 import (
 	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/cluster/peer"
+	"github.com/wick-cluster/wick/internal/cluster/share"
 	"github.com/wick-cluster/wick/internal/storage/room"
 )
 
@@ -28,9 +29,12 @@ type Directory struct {
 	Builds []string `cbor:"8,keyasint,omitempty"`
 
 	// Authority has signed this member's certificate. Authorities are all that the member trusts, oldest first:
-	// there are several during "wick secret rotate". Members of version 5 send neither.
+	// there are several during "wick secret rotate".
 	Authority   peer.Authority   `cbor:"9,keyasint,omitzero"`
 	Authorities []peer.Authority `cbor:"10,keyasint,omitempty"`
+
+	// Shares is nil if the cluster has never been divided.
+	Shares *share.Table `cbor:"11,keyasint,omitempty"`
 }
 
 // follows reports whether a directory names a coordinator that is no older than another's.

@@ -15,6 +15,7 @@ import (
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/cluster/peer"
+	"github.com/wick-cluster/wick/internal/cluster/share"
 	"github.com/wick-cluster/wick/internal/sleep"
 	"github.com/wick-cluster/wick/internal/storage/room"
 )
@@ -103,6 +104,9 @@ func (f *Follower) Leader() (member.ID, member.Epoch) {
 	return d.Coordinator, d.Epoch
 }
 
+// Shares is the newest table that the worker has heard of.
+func (f *Follower) Shares() *share.Table { return f.directory.Load().Shares }
+
 // Up reports whether a member and its disk both seem to answer.
 func (f *Follower) Up(id member.ID) bool {
 	d := f.directory.Load()
@@ -125,7 +129,7 @@ func (f *Follower) InTouch() bool {
 	return f.feeds[0].current || f.feeds[1].current
 }
 
-// Run follows the cluster, and calls elected for each new coordinator. It returns nil when ctx ends,
+// Run follows the cluster, and calls elected for each new coordinator or table of shares. It returns nil when ctx ends,
 // or fails with ErrRefused, ErrUntrusted or ErrStartOver. It outwaits any outage.
 func (f *Follower) Run(ctx context.Context, elected func()) error {
 	var polling sync.WaitGroup
@@ -160,9 +164,12 @@ func (f *Follower) poll(ctx context.Context, n int, elected func()) {
 		if u.Directory == nil {
 			continue
 		}
-		current, newEpoch := f.hear(n, u.Directory)
-		if newEpoch {
+		_, epoch := f.Leader()
+		current, news := f.hear(n, u.Directory)
+		if news && u.Directory.Epoch > epoch {
 			f.Log.Info("following a new coordinator", "coordinator", u.Directory.Coordinator, "epoch", u.Directory.Epoch)
+		}
+		if news {
 			elected()
 		}
 		patience = electionTime
@@ -193,7 +200,7 @@ func (f *Follower) choose(n int) member.ID {
 }
 
 // hear takes a feed's directory, unless it is behind the worker's.
-func (f *Follower) hear(n int, d *Directory) (current, newEpoch bool) {
+func (f *Follower) hear(n int, d *Directory) (current, news bool) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	old := f.directory.Load()
@@ -202,8 +209,11 @@ func (f *Follower) hear(n int, d *Directory) (current, newEpoch bool) {
 	if !f.feeds[n].current {
 		return false, false
 	}
+	if !d.Shares.Follows(old.Shares) { // one member's ledger may lag behind the other's
+		d.Shares = old.Shares
+	}
 	f.adopt(d)
-	return true, d.Epoch > old.Epoch
+	return true, d.Epoch > old.Epoch || d.Shares != old.Shares
 }
 
 func (f *Follower) keepCertified(ctx context.Context) error {
@@ -258,8 +268,10 @@ func (f *Follower) memberOfNewerAuthority() (_ member.Member, found bool) {
 	defer f.mu.Unlock()
 	trusted := f.Authorities()
 	newest := trusted[len(trusted)-1]
+	// A member on an old file lists only its own authority, which must not draw the worker back.
+	isOutgoing := slices.Contains(trusted[:len(trusted)-1], f.Net.Authority())
 	for _, feed := range f.feeds {
-		if feed.current && feed.authority == newest && newest != f.Net.Authority() {
+		if feed.current && feed.authority == newest && isOutgoing {
 			return feed.member, true
 		}
 	}

@@ -2,6 +2,7 @@
 package fading
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -14,6 +15,9 @@ const Memory = 2 * media.SegmentLength
 
 // Map holds what was put into it lately. The zero value is empty.
 type Map[K comparable, V any] struct {
+	// Memory, if it is set, takes the place of the package's.
+	Memory time.Duration
+
 	recent, older map[K]V
 	turned        time.Time
 }
@@ -53,9 +57,10 @@ func (m *Map[K, V]) Keys(now time.Time) []K {
 }
 
 func (m *Map[K, V]) turn(now time.Time) {
-	if age := now.Sub(m.turned); m.recent == nil || age >= 2*Memory {
+	memory := cmp.Or(m.Memory, Memory)
+	if age := now.Sub(m.turned); m.recent == nil || age >= 2*memory {
 		m.older, m.recent, m.turned = nil, map[K]V{}, now
-	} else if age >= Memory {
+	} else if age >= memory {
 		clear(m.older)
 		m.older, m.recent, m.turned = m.recent, m.older, now
 		if m.recent == nil {

@@ -99,11 +99,12 @@ func (g *Gate) expireExtensions(now time.Time) {
 	}
 }
 
-// inherited lists the extended leases of earlier epochs, finished or not.
+// inherited lists the extended leases of earlier queues, finished or not.
 func (g *Gate) inherited() (leases []*lease) {
+	present := g.presentQueue()
 	for _, list := range [...][]*lease{g.finished, g.leases} {
 		for _, l := range list {
-			if l.extended && l.epoch < g.epoch {
+			if l.extended && l.by.Lease != present {
 				leases = append(leases, l)
 			}
 		}
@@ -125,11 +126,11 @@ func (g *Gate) inheritedRuns() (runs []wire.Run) {
 	return runs
 }
 
-// adoptRuns brings the inherited leases under the present epoch. It repeats the claims that the last coordinator
+// adoptRuns brings the inherited leases under the present queue. It repeats the claims that the last coordinator
 // may not have lived to commit.
 func (g *Gate) adoptRuns(now time.Time) {
 	for _, l := range g.inherited() {
-		l.epoch = g.epoch
+		l.by = g.obeyed
 		if l.result != nil && g.orphaned.Sub(l.claimed) < reclaimAfter {
 			l.result.Again = true
 			g.claim(now, l)

@@ -7,8 +7,9 @@
 //
 // It is a pure state machine: its caller gives it events with the time, and carries out Effects. It keeps these
 // invariants after every event:
-//   - No order of an epoch below the highest seen has any effect.
-//   - Running parts never use more slots than the node has. One that waits for its source uses none.
+//   - No order has any effect once the gate has heard of a later epoch, or of a later lease of its share.
+//   - Running parts never have more slots than the node has, but for those that lend.go finds unused. A part that
+//     waits for its source has none.
 //   - Parts, suspended ones too, never hold more memory than the node has for them, unless one alone does.
 //   - No background part runs while a viewer's part waits for a slot.
 package gate
@@ -26,6 +27,7 @@ import (
 
 // Config is what a node has for encodes, and what they take.
 type Config struct {
+	Self   member.ID
 	Slots  int
 	Memory int64 // bytes; 0 sets no limit
 	Cost   func(encode.Part) encode.Cost
@@ -36,43 +38,46 @@ type Config struct {
 // Gate holds one worker's leases.
 type Gate struct {
 	Config
-	epoch   member.Epoch // the fence
-	obeyed  member.Epoch // of the last orders
+	posting
 	leases  []*lease
 	lastID  TaskID
 	settled time.Time
 	used    [len(wire.Classes)]time.Duration
 	effects Effects
+	lending
 
 	linger time.Duration                      // as the last orders gave it
 	listed time.Time                          // when a report last had every lease
 	plans  fading.Map[media.Key, *media.Plan] // by the segment that would continue a run
 
+	keepsBuilds bool     // as the last orders said
+	builds      []string // of the last report that was not brief
+
 	finished []*lease // extended leases that have been claimed
-	// ordered is when the last orders came, and orphaned when the last of an earlier epoch did.
+	// ordered is when the last orders came, and orphaned when the last of an earlier queue did.
 	ordered, orphaned time.Time
 }
 
 // New returns a gate that holds no lease.
 func New(c Config) *Gate { return &Gate{Config: c} }
 
-// Observe raises the fence: from now on, orders of an earlier epoch are rejected.
-func (g *Gate) Observe(epoch member.Epoch) { g.epoch = max(g.epoch, epoch) }
-
-// Obey carries out a coordinator's orders, unless it has been deposed.
+// Obey carries out a queue's orders, unless its epoch has been deposed, its lease has ended, or it is another share's.
 func (g *Gate) Obey(now time.Time, orders wire.Orders) (accepted bool) {
-	if orders.Epoch < g.epoch {
+	by := orders.Authority()
+	if !g.fence.Admit(by) || by.Share != g.share {
 		return false
 	}
-	g.Observe(orders.Epoch)
-	if orders.Epoch > g.obeyed {
-		g.obeyed, g.effects.Report = orders.Epoch, true
+	if by != g.obeyed { // after a renewal, the report has the queue repeat what was rejected meanwhile
+		g.effects.Report = true
+	}
+	if by.Lease != g.obeyed.Lease {
 		g.listed, g.orphaned = time.Time{}, g.ordered
 	}
-	g.linger, g.ordered = orders.Linger, now
+	g.obeyed = by
+	g.linger, g.keepsBuilds, g.ordered = orders.Linger, orders.KeepsBuilds, now
 	g.settle(now)
 	for _, r := range orders.Releases {
-		if l := g.find(r.Key); l != nil && !l.local && !l.newerThan(orders.Epoch, r.Serial) {
+		if l := g.find(r.Key); l != nil && !l.local && !l.newerThan(by.Lease, r.Serial) {
 			g.drop(l)
 		}
 	}
@@ -93,6 +98,7 @@ func (g *Gate) Obey(now time.Time, orders wire.Orders) (accepted bool) {
 func (g *Gate) Tick(now time.Time) {
 	g.settle(now)
 	g.expireExtensions(now)
+	g.measureUnused()
 	for _, l := range g.leases {
 		if l.result != nil && now.Sub(l.claimed) >= reclaimAfter {
 			g.claim(now, l)
@@ -107,14 +113,17 @@ func (g *Gate) Tick(now time.Time) {
 // Linger is how long a result that is no start's may wait to share a packet.
 func (g *Gate) Linger() time.Duration { return g.linger }
 
-// Describe fills in what a report says of the leases.
+// Describe fills in what a report says of the leases, and takes out any builds that need not be repeated.
 func (g *Gate) Describe(now time.Time, r *wire.Report) {
-	r.Brief = g.linger > 0 && g.obeyed == g.epoch && now.Sub(g.listed) < listEvery
+	r.Brief = g.linger > 0 && !g.superseded() && now.Sub(g.listed) < listEvery && slices.Equal(r.Builds, g.builds)
 	if !r.Brief {
-		g.listed = now
+		g.listed, g.builds = now, r.Builds
+	} else if g.keepsBuilds { // their names are most of a report's bytes
+		r.Builds, r.SameBuilds = nil, true
 	}
 	r.Slots, r.Held, r.Running = g.Slots, g.held(now, r.Brief), g.Running()
 	r.TakesExtensions, r.Runs = true, g.inheritedRuns()
+	r.FollowsShares, r.Presence = true, max(r.Presence, g.presence(now))
 	for _, l := range g.leases {
 		if l.extended {
 			r.Extended += l.slotsWanted()
@@ -139,13 +148,13 @@ func (g *Gate) Describe(now time.Time, r *wire.Report) {
 func (g *Gate) Held(now time.Time) []wire.Held { return g.held(now, false) }
 
 func (g *Gate) held(now time.Time, brief bool) []wire.Held {
-	held := make([]wire.Held, 0, len(g.leases))
+	held, present := make([]wire.Held, 0, len(g.leases)), g.presentQueue()
 	for _, l := range g.leases {
-		leftOut := brief && l.reported && l.epoch == g.epoch
+		leftOut := brief && l.reported && l.by.Lease == present
 		if l.answers() && !l.extended && !leftOut {
 			terms := l.grant.Terms
 			terms.Due = l.due.Sub(now)
-			held = append(held, wire.Held{Key: l.grant.Key, Epoch: l.epoch, Serial: l.grant.Serial, Terms: terms})
+			held = append(held, wire.Held{Key: l.grant.Key, Queue: l.by.Lease, Serial: l.grant.Serial, Terms: terms})
 		}
 	}
 	return held
@@ -174,6 +183,9 @@ func (g *Gate) settle(now time.Time) {
 		return
 	}
 	g.settled = now
+	if g.lent > 0 { // the parts shared the node's slots, and must not seem dearer for that
+		elapsed = elapsed * time.Duration(g.Slots) / time.Duration(g.Slots+g.lent)
+	}
 	for _, l := range g.leases {
 		for _, p := range l.parts {
 			if p.slots() > 0 {

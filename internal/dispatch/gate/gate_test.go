@@ -262,6 +262,26 @@ func TestABriefReportListsNewLeasesButANewCoordinatorHearsOfAll(t *testing.T) {
 	require.Equal(t, 2, listed(2*time.Second))
 }
 
+func TestABriefReportLeavesOutBuildsThatTheQueueHas(t *testing.T) {
+	g := newGate(8)
+	sent := func(after time.Duration, builds ...string) bool {
+		r := wire.Report{Builds: builds}
+		g.Describe(start.Add(after), &r)
+		require.Equal(t, r.SameBuilds, r.Builds == nil)
+		return !r.SameBuilds
+	}
+	g.Obey(start, wire.Orders{Epoch: 1, Linger: time.Millisecond})
+	require.True(t, sent(0, "a"))
+	require.True(t, sent(0, "a"), "an older queue needs them every time")
+	g.Obey(start, wire.Orders{Epoch: 1, Linger: time.Millisecond, KeepsBuilds: true})
+	require.False(t, sent(0, "a"))
+	require.True(t, sent(0, "a", "b"), "they have changed")
+	require.False(t, sent(time.Second, "a", "b"))
+	require.True(t, sent(2*time.Second, "a", "b"), "a lost report is made up for")
+	g.Observe(2)
+	require.True(t, sent(2*time.Second, "a", "b"), "the coordinator is new")
+}
+
 func TestAGrantWithoutAPlanIsTakenOnlyAfterTheSegmentBefore(t *testing.T) {
 	g, bare := newGate(8), grant(6, 2, prewarm)
 	bare.Plan = nil

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
+	"github.com/wick-cluster/wick/internal/cluster/share"
 	"github.com/wick-cluster/wick/internal/dispatch/wire"
 	"github.com/wick-cluster/wick/internal/encode"
 	"github.com/wick-cluster/wick/internal/media"
@@ -25,7 +26,7 @@ const (
 // A lease is encoding until its parts are done, then saving, then holds its result until released.
 type lease struct {
 	grant  wire.Grant
-	epoch  member.Epoch
+	by     share.Authority // of its latest grant
 	due    time.Time
 	parts  []part
 	cost   encode.Cost // of the first part
@@ -66,6 +67,7 @@ type part struct {
 	width    int
 	priority media.Priority
 
+	unused        float64       // see encode.Progress
 	waiting       bool          // for its source
 	work          time.Duration // that it had done when it last made progress
 	moved, polled time.Time
@@ -91,8 +93,8 @@ func (l *lease) answers() bool { return l.grant.For == member.None && !l.local }
 // SharedPart is the part that a second node makes, of a segment that has two.
 const SharedPart = 1
 
-func (l *lease) newerThan(epoch member.Epoch, serial wire.Serial) bool {
-	return l.epoch == epoch && l.grant.Serial > serial
+func (l *lease) newerThan(queue share.Lease, serial wire.Serial) bool {
+	return l.by.Lease == queue && l.grant.Serial > serial
 }
 
 func (l *lease) makeAll() {
@@ -116,10 +118,10 @@ func (g *Gate) take(now time.Time, grant wire.Grant) {
 	switch {
 	case l == nil:
 		l = g.add(now, grant)
-	case l.newerThan(g.epoch, grant.Serial), grant.For != member.None:
+	case l.newerThan(g.obeyed.Lease, grant.Serial), grant.For != member.None:
 		return
 	}
-	l.grant, l.epoch, l.due, l.local = grant, g.epoch, now.Add(grant.Terms.Due), false
+	l.grant, l.by, l.due, l.local = grant, g.obeyed, now.Add(grant.Terms.Due), false
 	l.reported, l.extended = false, false
 	for i := range l.parts {
 		p := &l.parts[i]
@@ -266,9 +268,9 @@ func (g *Gate) Saved(now time.Time, task TaskID, claim saved.Claim) {
 	}
 }
 
-// claim sends a result under the epoch of the lease's latest grant.
+// claim sends a result under the authority of the lease's latest grant.
 func (g *Gate) claim(now time.Time, l *lease) {
-	l.claimed, l.result.Claim.Epoch = now, l.epoch
+	l.claimed, l.result.Claim.Epoch, l.result.Queue = now, l.by.Epoch, l.by.Written()
 	l.result.Extended = l.extended
 	if l.extended {
 		l.result.Price = l.price
@@ -288,7 +290,7 @@ func (g *Gate) Failed(now time.Time, task TaskID, failure wire.Failure) {
 	if l.answers() {
 		g.effects.Hurry = true
 		g.effects.Results = append(g.effects.Results, wire.Result{
-			Claim: saved.Claim{Key: l.grant.Key, Epoch: l.epoch}, Failure: &failure, Extended: l.extended,
+			Claim: saved.Claim{Key: l.grant.Key, Epoch: l.by.Epoch}, Queue: l.by.Written(), Failure: &failure, Extended: l.extended,
 		})
 	}
 	g.schedule(now)

@@ -42,7 +42,7 @@ func (g *Gate) Progressed(now time.Time, task TaskID, progress encode.Progress) 
 	if progress.Work != p.lastWork {
 		p.lastWork, p.stirred = progress.Work, now
 	}
-	p.waiting, p.polled = progress.Waiting, now
+	p.waiting, p.unused, p.polled = progress.Waiting, progress.Unused, now
 }
 
 // AwaitsHost takes the news that a segment's save only waits for a slow second host. That is not to be stuck: the save

@@ -19,7 +19,8 @@ func compare(a, b *lease) int {
 type deal struct {
 	*Gate
 	now     time.Time
-	free    int
+	free    int   // below 0 once slots are lent
+	loan    int   // the slots that playback may have beyond those
 	held    int64 // memory
 	starved bool  // a viewer's part found no memory
 	grown   []Pace
@@ -30,7 +31,7 @@ type deal struct {
 // Parts that wait for their source come last, since they need only memory.
 func (g *Gate) schedule(now time.Time) {
 	slices.SortStableFunc(g.leases, compare)
-	d := deal{Gate: g, now: now, free: g.Slots}
+	d := deal{Gate: g, now: now, free: g.Slots, loan: g.lendable()}
 	for _, waiting := range [...]bool{false, true} {
 		for _, l := range g.leases {
 			if !l.awaitsDecoder() {
@@ -38,6 +39,7 @@ func (g *Gate) schedule(now time.Time) {
 			}
 		}
 	}
+	g.lent = max(0, -d.free)
 	g.effects.Paces = append(g.effects.Paces, d.grown...)
 	g.assess(now)
 }
@@ -56,7 +58,7 @@ func (d *deal) serve(l *lease, waiting bool) {
 			continue
 		}
 		// A segment is as late as its slowest part, so its parts share what is free evenly.
-		width := min(max(1, l.grant.Terms.Width), media.MaxWidth, (d.free+left-1)/left)
+		width := min(max(1, l.grant.Terms.Width), media.MaxWidth, (d.freeFor(l)+left-1)/left)
 		left--
 		switch {
 		case waiting:

@@ -22,6 +22,8 @@ type Ask struct {
 	Follows bool
 	// In, if set, says only that a viewer will reach this unsaved segment after so many saved ones.
 	In int
+	// Neared is by how many segments it has come nearer while this ask waited.
+	Neared int
 	// Unread says that it has no facts.
 	Unread bool
 	// WatchesLog and Waited are those of a wire.Request.
@@ -35,6 +37,11 @@ type Ask struct {
 	Buffer time.Duration
 	// Eager says that the viewer fetches faster than it plays.
 	Eager bool
+	// Skipped and Faster are those of a playhead.Estimate.
+	Skipped bool
+	Faster  float64
+	// SavedShare is how much of the video is saved, from the first unsaved segment ahead as far as wire.Horizon.
+	SavedShare float64
 	// Stock, if it was read, is the rungs that are saved ahead of the viewer.
 	Stock *media.RungSet
 
@@ -102,8 +109,11 @@ func (in *Inbox) putAsk(a *Ask) {
 	a.At = held.At
 	a.Requests += held.Requests
 	a.Again = a.Again && held.Again
-	a.Buffer = min(a.Buffer, held.Buffer)
+	if a.In == 0 { // or else the newer is nearer, and has fetched what lies between
+		a.Buffer = min(a.Buffer, held.Buffer)
+	}
 	a.WatchesLog, a.Waited = a.WatchesLog && held.WatchesLog, max(a.Waited, held.Waited)
+	a.Neared = held.Neared + max(0, held.In-a.In)
 	a.Sure = a.Sure || held.Sure || a.In < held.In
 	switch was := held.line(); {
 	case a.line() < was:

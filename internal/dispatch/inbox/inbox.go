@@ -11,11 +11,14 @@
 package inbox
 
 import (
+	"cmp"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
+	"github.com/wick-cluster/wick/internal/cluster/share"
+	"github.com/wick-cluster/wick/internal/dispatch/playhead"
 	"github.com/wick-cluster/wick/internal/dispatch/wire"
 	"github.com/wick-cluster/wick/internal/encode"
 	"github.com/wick-cluster/wick/internal/media"
@@ -28,9 +31,8 @@ const (
 	HungAfter = time.Second
 )
 
-// Inbox holds what the queue of one epoch has yet to hear. It is safe for concurrent use.
+// Inbox holds what one queue has yet to hear. It is safe for concurrent use.
 type Inbox struct {
-	epoch  member.Epoch
 	ledger Ledger
 	cost   func(encode.Part) encode.Cost
 	pulse  atomic.Pointer[Pulse]
@@ -65,21 +67,31 @@ type Round struct {
 
 // Pulse is what heartbeats are answered with.
 type Pulse struct {
-	At   time.Time
-	View *wire.View // nil until it can be believed
+	At        time.Time
+	Authority share.Authority // unchanged if it is left out
+	View      *wire.View      // nil until it can be believed
 	// Proposed is when the oldest unanswered commit was, if there is one.
 	Proposed time.Time
+	// MajorityLikely says that the coordinator has reason to think that a majority is up.
+	MajorityLikely bool
 }
 
 // New returns an empty inbox.
 func New(now time.Time, epoch member.Epoch, ledger Ledger, cost func(encode.Part) encode.Cost) *Inbox {
-	in := &Inbox{epoch: epoch, ledger: ledger, cost: cost, reports: map[member.ID]int{}, results: map[entry]int{}, asks: map[entry]*Ask{}}
-	in.Publish(Pulse{At: now})
+	in := &Inbox{ledger: ledger, cost: cost, reports: map[member.ID]int{}, results: map[entry]int{}, asks: map[entry]*Ask{}}
+	in.playheads.table = playhead.NewTable(wire.LongestRest)
+	in.pulse.Store(&Pulse{At: now, Authority: share.First(epoch)})
 	return in
 }
 
 // Publish takes the queue's sign of life.
-func (in *Inbox) Publish(p Pulse) { in.pulse.Store(&p) }
+func (in *Inbox) Publish(p Pulse) {
+	p.Authority = cmp.Or(p.Authority, in.Authority())
+	in.pulse.Store(&p)
+}
+
+// Authority is the queue's, as of its last sign of life.
+func (in *Inbox) Authority() share.Authority { return in.pulse.Load().Authority }
 
 // Hung reports whether the queue has given no sign of life for too long.
 func (in *Inbox) Hung(now time.Time) bool { return now.Sub(in.pulse.Load().At) >= HungAfter }
@@ -92,10 +104,15 @@ func (in *Inbox) Heartbeat(now time.Time, d *wire.Demand, quorumAge time.Duratio
 	if !p.Proposed.IsZero() {
 		unconfirmed = max(unconfirmed, now.Sub(p.Proposed))
 	}
-	return wire.Answers{
-		Epoch: in.epoch, View: p.View, Confirmed: max(1, d.Sent-unconfirmed), Followed: max(1, d.Sent-quorumAge),
+	answers := wire.Answers{
+		Epoch: p.Authority.Epoch, Share: p.Authority.Share, Queue: p.Authority.Written(),
+		View: p.View, Confirmed: max(1, d.Sent-unconfirmed), Followed: max(1, d.Sent-quorumAge),
 		Refused: in.refusals.exchange(now, d.Refused),
 	}
+	if p.MajorityLikely {
+		answers.Running = max(1, d.Sent-now.Sub(p.At))
+	}
+	return answers
 }
 
 // Put takes a node's message, and reports whether any of it should not wait for the queue's next tick.

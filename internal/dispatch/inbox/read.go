@@ -50,7 +50,7 @@ type Report struct {
 	*wire.Report
 	From member.ID
 	At   time.Time
-	// Inherited has the facts of the leases that it holds from earlier epochs.
+	// Inherited has the facts of the leases that it holds from other queues.
 	Inherited map[media.Key]Facts
 }
 
@@ -133,7 +133,7 @@ func (in *Inbox) read(now time.Time, from member.ID, m *wire.Uplink) (r Round) {
 	}
 	for _, n := range d.Nearing {
 		if facts := in.priced(now, n.Key); facts.Plan != nil && n.In > 0 {
-			r.Asks = append(r.Asks, &Ask{Ask: wire.Ask{Key: n.Key}, Facts: facts, From: from, At: now, In: n.In, Sure: n.Sure})
+			r.Asks = append(r.Asks, &Ask{Ask: wire.Ask{Key: n.Key}, Facts: facts, From: from, At: now, In: n.In, Sure: n.Sure, SavedShare: savedShare(in.savedFrom(facts.Plan, n.Key))})
 		}
 	}
 	r.Booked = d.Booked
@@ -181,9 +181,9 @@ func (in *Inbox) openings(now time.Time, id media.TitleID) (segments [media.Tier
 }
 
 func (in *Inbox) readReport(now time.Time, from member.ID, report *wire.Report) Report {
-	r := Report{Report: report, From: from, At: now}
+	r, own := Report{Report: report, From: from, At: now}, in.Authority().Lease
 	for _, held := range report.Held {
-		if held.Epoch < in.epoch {
+		if held.Queue != own {
 			if r.Inherited == nil {
 				r.Inherited = map[media.Key]Facts{}
 			}
@@ -211,14 +211,49 @@ func (in *Inbox) readFacts(now time.Time, a *Ask) {
 		a.Follows = ask.Start == wire.Continues || Follows(in.ledger, a.Plan, ask.Key)
 	}
 	if ask.Ahead != 0 { // the origin's ledger may lag
-		saved, _ := in.ledger.Saved(ask.Key.At(ask.Key.Index+1), wire.MaxLookahead) // at worst, one is made twice
-		for n, is := range saved {
+		saved := in.savedFrom(a.Plan, ask.Key.At(ask.Key.Index+1))
+		a.SavedShare = savedShare(saved)
+		for n, is := range saved[:min(len(saved), wire.MaxLookahead)] {
 			if is {
 				a.Ahead &^= 1 << n
 			}
 		}
 		a.Next = in.pricedBy(now, a.Plan, ask.Key.At(ask.Key.Index+1))
 	}
+}
+
+// savedFrom says which segments are saved from one on, as far as they are booked or made ahead. It is empty if the
+// ledger can't be read. At worst one is then made twice, or booked in vain.
+func (in *Inbox) savedFrom(plan *media.Plan, first media.Key) []bool {
+	if plan == nil || first.Index >= plan.Segments() {
+		return nil
+	}
+	sight := uint32(wire.MaxLookahead)
+	if first.Rendition.Kind() == media.Video {
+		sight = wire.Horizon
+	}
+	saved, _ := in.ledger.Saved(first, min(sight, plan.Segments()-first.Index))
+	return saved
+}
+
+// savedShare is how much of a viewer's price need not be booked. Its buffer bridges a hole of a segment or two, so those
+// cost their average. A longer one must be made at the pace of play, whatever lies beyond it.
+func savedShare(saved []bool) float64 {
+	const bridged = 2
+	all, near := 0, 0
+	for n, is := range saved {
+		if is {
+			continue
+		}
+		all++
+		if n < wire.MaxLookahead {
+			near++
+		}
+	}
+	if len(saved) == 0 {
+		return 0
+	}
+	return 1 - max(float64(all)/float64(len(saved)), float64(near-bridged)/(wire.MaxLookahead-bridged))
 }
 
 // Follows reports whether the segment before a key is saved in some rung, or may be.

@@ -22,7 +22,7 @@ const (
 // MayAwaitRun reports whether a request for an unsaved segment can do without a job, if a run is making that.
 func (a *Ask) MayAwaitRun() bool {
 	hasTime := a.Waited < longestWait && a.Buffer >= leastBuffer+min(leastBuffer, a.Waited)
-	return hasTime && a.WatchesLog && a.Need == wire.Segment && a.Start == wire.Continues
+	return hasTime && a.WatchesLog && a.Need == wire.Segment && a.Start == wire.Continues && !a.Skipped
 }
 
 // lag is how long an ask has waited, as far as that should keep new viewers out. No start waits behind

@@ -13,7 +13,7 @@ import (
 // playheads follows every viewer. Behind a balancer, only the coordinator sees all of a viewer's requests.
 type playheads struct {
 	mu    sync.Mutex
-	table playhead.Table
+	table *playhead.Table
 	// onSaved is those who play saved segments, of which the queue hears nothing.
 	onSaved fading.Map[wire.ViewerID, struct{}]
 }
@@ -57,7 +57,7 @@ func (in *Inbox) readRequest(now time.Time, from member.ID, r *wire.Request, ask
 	}
 	if r.Ask.Start == wire.Probes {
 		in.playheads.opens(now, r)
-		return in.readNearing(now, from, r, asks)
+		return in.readNearing(now, from, r, playhead.Estimate{}, asks)
 	}
 	estimate := in.playheads.follow(now, r)
 	if estimate.Start != wire.Continues {
@@ -69,7 +69,8 @@ func (in *Inbox) readRequest(now time.Time, from member.ID, r *wire.Request, ask
 	if ask.CallsForWork() || mayUseIdleSlots {
 		a := newAsk(now, from, ask)
 		a.WatchesLog, a.Waited = r.WatchesLog, r.Waited
-		a.Viewer, a.Buffer, a.Eager = r.Viewer, estimate.Buffer, estimate.Eager
+		a.Viewer, a.Buffer, a.Eager, a.Faster = r.Viewer, estimate.Buffer, estimate.Eager, estimate.Faster
+		a.Skipped = estimate.Skipped && !ask.Again
 		a.Unread = in.mayGoUnread(a)
 		if a.Unread {
 			return append(asks, a)
@@ -80,12 +81,12 @@ func (in *Inbox) readRequest(now time.Time, from member.ID, r *wire.Request, ask
 			asks = append(asks, a)
 		}
 	}
-	return in.readNearing(now, from, r, asks)
+	return in.readNearing(now, from, r, estimate, asks)
 }
 
 // readNearing appends the unsaved segment that a viewer will reach after the saved ones ahead of it, if there is
 // one in sight.
-func (in *Inbox) readNearing(now time.Time, from member.ID, r *wire.Request, asks []*Ask) []*Ask {
+func (in *Inbox) readNearing(now time.Time, from member.ID, r *wire.Request, e playhead.Estimate, asks []*Ask) []*Ask {
 	if r.In <= 0 {
 		return asks
 	}
@@ -94,8 +95,10 @@ func (in *Inbox) readNearing(now time.Time, from member.ID, r *wire.Request, ask
 	if facts.Plan == nil {
 		return asks
 	}
-	stock := in.readStock(facts.Plan, r.Ask.Key)
-	return append(asks, &Ask{Ask: wire.Ask{Key: unsaved, Start: r.Ask.Start}, Facts: facts, From: from, At: now, In: r.In, Sure: true, Viewer: r.Viewer, Stock: stock})
+	return append(asks, &Ask{
+		Ask: wire.Ask{Key: unsaved, Start: r.Ask.Start}, Facts: facts, From: from, At: now, In: r.In, Sure: true, Viewer: r.Viewer,
+		Stock: in.readStock(facts.Plan, r.Ask.Key), Buffer: e.Buffer, Faster: e.Faster, SavedShare: savedShare(in.savedFrom(facts.Plan, unsaved)),
+	})
 }
 
 // Poll is a player that asks to be steered. Its Cap is the one that it has.
@@ -112,5 +115,5 @@ func (in *Inbox) followTicketless(now time.Time, a *Ask) {
 	request := wire.Request{Ask: a.Ask, Stated: a.Start == wire.Starts}
 	request.Ask.Due = 0 // it may be only its origin's guess
 	estimate := in.playheads.follow(now, &request)
-	a.Buffer, a.Eager = estimate.Buffer, estimate.Eager
+	a.Buffer, a.Eager, a.Faster = estimate.Buffer, estimate.Eager, estimate.Faster
 }

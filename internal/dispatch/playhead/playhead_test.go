@@ -42,12 +42,14 @@ func TestTheLastOfSomeRequests(t *testing.T) {
 		"a retry while playing":         {[]fetch{{0, 0}, {1, 1}, {2, 1}}, holds(2, true)},
 		"a seek ahead":                  {[]fetch{{0, 0}, {1, 1}, {4, 3}}, starts},
 		"a seek back":                   {[]fetch{{0, 0}, {1, 1}, {2, 2}, {3, 1}}, starts},
-		"segments that a cache hid":     {[]fetch{{0, 0}, {1, 1}, {2, 2}, {14, 5}}, holds(6, false)},
+		"segments that a cache hid":     {[]fetch{{0, 0}, {1, 1}, {2, 2}, {14, 5}}, Estimate{Start: wire.Continues, Buffer: 6 * time.Second, Skipped: true}},
 		"two players with one ticket":   {[]fetch{{0, 0}, {0, 50}, {1, 51}, {1, 1}}, holds(3, true)},
-		"a viewer who was long silent":  {[]fetch{{0, 0}, {1, 1}, {60, 2}}, Estimate{Start: wire.Unsure}},
+		"a viewer who was long silent":  {[]fetch{{0, 0}, {1, 1}, {200, 2}}, Estimate{Start: wire.Unsure}},
+		"a rest":                        {[]fetch{{0, 0}, {0, 1}, {0, 2}, {0, 3}, {0, 4}, {0, 5}, {0, 6}, {0, 7}, {30, 8}}, holds(2, false)},
+		"a seek after a rest":           {[]fetch{{0, 0}, {0, 1}, {0, 2}, {0, 3}, {0, 4}, {0, 5}, {0, 6}, {0, 7}, {30, 9}}, Estimate{Start: wire.Unsure}},
 		"a buffer after a seek is anew": {[]fetch{{0, 0}, {0, 1}, {0, 2}, {1, 80}, {2, 81}, {3, 82}}, holds(3, true)},
 	} {
-		var table Table
+		table := NewTable(wire.LongestRest)
 		var got Estimate
 		for _, f := range c.fetches {
 			got = table.Follow(at(f.second), requestFor(f.index))
@@ -57,7 +59,7 @@ func TestTheLastOfSomeRequests(t *testing.T) {
 }
 
 func TestAChangeOfRungPlaysOnAndAnotherViewerDoesNot(t *testing.T) {
-	var table Table
+	table := NewTable(wire.LongestRest)
 	table.Follow(at(0), requestFor(0))
 	other := requestFor(1)
 	other.Viewer++
@@ -68,7 +70,7 @@ func TestAChangeOfRungPlaysOnAndAnotherViewerDoesNot(t *testing.T) {
 }
 
 func TestAPlayersOwnWordHolds(t *testing.T) {
-	var table Table
+	table := NewTable(wire.LongestRest)
 	table.Follow(at(0), requestFor(0))
 	seek := requestFor(1)
 	seek.Stated, seek.Ask.Start = true, wire.Starts
@@ -76,7 +78,7 @@ func TestAPlayersOwnWordHolds(t *testing.T) {
 }
 
 func TestANewTableGoesOnFromAnOriginsEstimate(t *testing.T) {
-	var table Table
+	table := NewTable(wire.LongestRest)
 	known := requestFor(90)
 	known.Ask.Start, known.Ask.Due = wire.Continues, 200*time.Second
 	table.Follow(at(0), known)
@@ -85,11 +87,35 @@ func TestANewTableGoesOnFromAnOriginsEstimate(t *testing.T) {
 
 func TestWhateverFollowsAHangUpIsAStart(t *testing.T) {
 	for index := range uint32(4) {
-		var table Table
+		table := NewTable(wire.LongestRest)
 		table.Follow(at(0), requestFor(0))
 		table.Follow(at(0), requestFor(1))
 		table.HangUp(at(4), requestFor(1))
 		assert.Equal(t, wire.Starts, table.Follow(at(4), requestFor(index)).Start, "segment %d", index)
+	}
+}
+
+func TestAPlayerThatGivesUpForALowerRungPlaysOn(t *testing.T) {
+	table := NewTable(wire.LongestRest)
+	for index := range uint32(4) {
+		table.Follow(at(0), requestFor(index))
+	}
+	table.HangUp(at(4), requestFor(3))
+	lower := requestFor(3)
+	lower.Ask.Key.Rendition = media.R360
+	got := table.Follow(at(4), lower)
+	assert.Equal(t, wire.Continues, got.Start)
+	assert.Equal(t, 8*time.Second, got.Buffer)
+}
+
+func TestASpeedShowsInTheGapsOfAFullBuffer(t *testing.T) {
+	for gap, faster := range map[float64]float64{0.3: 0, 1.2: 0, 2: 1, 8.0 / 3: 0.5, 3.6: 0, 4: 0, 30: 0} {
+		table := NewTable(wire.LongestRest)
+		var got Estimate
+		for index := range uint32(30) {
+			got = table.Follow(at(gap*float64(index)), requestFor(index))
+		}
+		assert.InDelta(t, faster, got.Faster, 0.01, "a request in each %.1f s", gap)
 	}
 }
 
@@ -106,7 +132,7 @@ func TestTheFirstRequestAfterAnOpeningThatACacheMayHold(t *testing.T) {
 		"a seek past the opening":   {fetch{34, 16}, unsure},
 		"a player that waited":      {fetch{34, 0}, unsure},
 	} {
-		var table Table
+		table := NewTable(wire.LongestRest)
 		playlist := requestFor(0)
 		playlist.In = 14
 		table.Opens(at(0), playlist)
@@ -115,7 +141,7 @@ func TestTheFirstRequestAfterAnOpeningThatACacheMayHold(t *testing.T) {
 }
 
 func TestAResumeInARungWithNoSavedOpeningDidNotPlayThroughACache(t *testing.T) {
-	var table Table
+	table := NewTable(wire.LongestRest)
 	playlist, resume := requestFor(0), requestFor(7)
 	playlist.In, playlist.Ask.Key.Rendition, resume.Ask.Key.Rendition = 7, media.R360, media.R720
 	table.Opens(at(0), playlist)

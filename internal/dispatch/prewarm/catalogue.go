@@ -93,7 +93,7 @@ func (p *Planner) enter(now time.Time, row *media.Title) *title {
 		heap.Push(&p.ranked, t)
 	}
 	p.countBuild(t, row)
-	t.follow(row)
+	p.follow(t, row)
 	t.Withdrawn, t.listing = !warmable(row, now), p.walks
 	p.popularity.List(now, &t.Interest, row)
 	p.rank(t)
@@ -139,22 +139,28 @@ func (p *Planner) Needs() (needs []Need) {
 	return needs
 }
 
-// refresh reads a title's row again, since the walk may be behind, and reports whether it may be warmed.
-func (p *Planner) refresh(c *call, t *title) bool {
+// refresh reads a title's row again, since the walk may be behind. It gives nil unless the title may be warmed.
+func (p *Planner) refresh(c *call, t *title) *media.Title {
 	if t.at < 0 {
-		return false
+		return nil
 	}
 	row, ok, err := p.ledger.Newest(t.id)
 	c.looks += readCost
 	if err != nil {
 		c.err = err
-		return false
+		return nil
 	}
 	if ok {
-		t.follow(row)
+		p.follow(t, row)
 	}
 	t.Withdrawn = !ok || !warmable(row, c.now)
-	return !t.Withdrawn
+	if !t.Withdrawn && !t.surveyed {
+		c.looks, c.err = c.looks+readCost, p.survey(t)
+	}
+	if t.Withdrawn || c.err != nil || p.notePruning(c, t, row) {
+		return nil
+	}
+	return row
 }
 
 // interests yields what is known of each title's popularity.

@@ -1,6 +1,7 @@
 package prewarm
 
 import (
+	"cmp"
 	"container/heap"
 	"math"
 	"slices"
@@ -48,6 +49,7 @@ func (p *Planner) Arrived(now time.Time, id media.TitleID, rungs int) {
 		}
 		t = p.enter(now, row)
 	}
+	p.resumeIfPruned(now, t)
 	rungs = min(max(1, rungs), media.Tiers)
 	p.visits = append(p.visits, visit{audience.Visit{Offered: rungs, Others: t.Recent.At(now)}, t})
 	p.popularity.Arrive(now, &t.Interest, rungs)
@@ -73,6 +75,9 @@ func (p *Planner) study(c *call) {
 		v := p.visits[i*len(p.visits)/count]
 		p.atWork = v.title.id
 		v.Weight = float64(len(p.visits)) / float64(count)
+		if !v.title.surveyed {
+			c.err = cmp.Or(c.err, p.survey(v.title))
+		}
 		for _, k := range v.title.tracks {
 			saved, err := p.ledger.Saved(v.title.key(&k, k.next), v.title.segments-k.next)
 			if err != nil {
@@ -104,7 +109,9 @@ func (p *Planner) refit(now time.Time) {
 	}
 	p.popularity.Fit(now, p.interests)
 	for _, t := range p.ranked {
+		p.noteReplacement(t)
 		p.assess(t)
 	}
 	heap.Init(&p.ranked)
+	p.rankLadders()
 }

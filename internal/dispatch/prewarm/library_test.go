@@ -23,6 +23,9 @@ type library struct {
 	saved  map[media.Key]bool
 	random *rand.Rand
 	read   int // titles
+	nodes  int // that its fleet has, with no archive
+	// monitored is a title of whose arrivals none plays.
+	monitored media.TitleID
 }
 
 func id(rank int) media.TitleID { return media.TitleID(fmt.Sprint("t", rank)) }
@@ -96,6 +99,7 @@ func (l *library) warm(n int, pinned bool) []media.Key {
 func (l *library) wait(d time.Duration) {
 	for end := l.now.Add(d); l.now.Before(end); {
 		l.now = l.now.Add(time.Second)
+		l.Played(slices.DeleteFunc(l.Unproven(), func(id media.TitleID) bool { return id == l.monitored }))
 		l.offered(0, false)
 		if settings := l.Keep(l.now); settings != nil {
 			l.apply(ledger.Command{Settings: settings})
@@ -138,4 +142,11 @@ func (l *library) TitlesByPopularity(after *media.Title, limit int) ([]*media.Ti
 func (l *library) Newest(id media.TitleID) (*media.Title, bool, error) {
 	l.read++
 	return l.Ledger.Newest(id)
+}
+
+func pinsOf(ids ...media.TitleID) (pins []prewarm.Pin) {
+	for _, id := range ids {
+		pins = append(pins, prewarm.Pin{ID: id})
+	}
+	return pins
 }

@@ -38,6 +38,8 @@ const (
 type Outlook struct {
 	WholeLadder Workload
 	Cheapest    Workload // if each took the rung that costs least
+	Prepared    [media.FormCount]Saving
+	afterLoss   Workload // as WholeLadder, if the largest minority of the nodes took its copies with it
 }
 
 // Workload is the unsaved segments of the catalogue.
@@ -67,6 +69,11 @@ func (w *Workload) Viewers(slots float64) int {
 		}
 	}
 	return fits
+}
+
+// carries reports whether so many reference slots suffice for an evening that rises to some arrivals a second.
+func (w *Workload) carries(arrivals, slots float64) bool {
+	return w.peakSlots(arrivals*w.requests*media.SegmentLength.Seconds()/overfetch) <= usable*slots
 }
 
 // peakSlots is the most that a growing audience keeps busy. With a small catalogue, that is before it has all come.
@@ -146,12 +153,22 @@ func (p *Planner) drawSample(now time.Time) {
 func (p *Planner) addToOutlook(t *title) error {
 	p.atWork = t.id
 	outlook, habits := &p.sample.next, p.tally.Habits()
+	if err := p.survey(t); err != nil {
+		return err
+	}
+	if err := p.addSavings(&outlook.Prepared, t.onAir(), 1.0/sampledTitles); err != nil {
+		return err
+	}
 	profile, tracks := habits.Profile(t.segments), t.allTracks()
 	if t.lite != nil {
 		tracks = append(tracks, &track{Track: t.lite})
 	}
 	var cheapest audience.Profile // the price of each band's video
+	inBand, lost := audience.CountUnsaved(0, make([]bool, t.segments)), p.ladders.fleet.worstLoss()
 	for i, k := range tracks {
+		if t.needless && t.isReplaced(k) {
+			continue
+		}
 		saved, err := p.ledger.Saved(t.key(k, 0), t.segments)
 		if err != nil {
 			return err
@@ -159,6 +176,11 @@ func (p *Planner) addToOutlook(t *title) error {
 		takers := t.takersOf(k, habits)
 		for band, unsaved := range audience.CountUnsaved(0, saved) {
 			price, requests := unsaved*k.Price.Seconds(), takers*profile[band]
+			priceOfLost := lost * (inBand[band] - unsaved) * k.Price.Seconds()
+			outlook.afterLoss.add(t.Share*requests, requests*(price+priceOfLost)/sampledTitles)
+			if t.isReplaced(k) {
+				continue
+			}
 			outlook.WholeLadder.add(t.Share*requests, requests*price/sampledTitles)
 			switch {
 			case k.Rendition.Kind() != media.Video:
@@ -174,7 +196,7 @@ func (p *Planner) addToOutlook(t *title) error {
 		outlook.Cheapest.add(t.Share*profile[band], profile[band]*price/sampledTitles)
 	}
 	outlook.WholeLadder.requests += habits.Requests(t.segments) / sampledTitles
-	outlook.Cheapest.requests = outlook.WholeLadder.requests
+	outlook.Cheapest.requests, outlook.afterLoss.requests = outlook.WholeLadder.requests, outlook.WholeLadder.requests
 	return nil
 }
 

@@ -4,7 +4,8 @@
 // Titles that an operator has pinned come first (pins.go). Other segments rank by the requests that each can expect
 // from the next viewer, which the planner learns from viewers so far (learn.go, rank.go). So the first minutes of
 // many titles come before the end of any. A share of the work also goes to the opening of every title, and another
-// to the titles in which a cold seek is slow (slow.go).
+// to the titles in which a cold seek is slow (slow.go). Once the cluster is ready for its peak, most of it goes to
+// prepared ladders (ladders.go).
 //
 // Where a title's lowest rung is dear, every viewer counts as wanting it. That rung is then saved well ahead of the
 // others, so that a full cluster can still admit the title's viewers to it.
@@ -40,6 +41,9 @@ const (
 type Ledger interface {
 	audience.Settings
 	ledger.Catalogue
+	Record(media.Key) (ledger.Record, bool, error)
+	IsPruned(*media.Title) (bool, error)
+	Title(media.TitleID) (*media.Title, bool, error)
 	TitleCount() int
 	TotalPopularity() float64
 	Saved(first media.Key, count uint32) ([]bool, error)
@@ -50,11 +54,12 @@ type Planner struct {
 	ledger Ledger
 	catalogue
 	learner
-	pins   []*pin
-	ranked ranking
-	sample sampler
-	slow   slowTitles
-	rests  map[media.TitleID]time.Time // by the catalogue's id
+	pins    []*pin
+	ladders ladders
+	ranked  ranking
+	sample  sampler
+	slow    slowTitles
+	rests   map[media.TitleID]time.Time // by the catalogue's id
 
 	offers   []offer // oldest first
 	offered  audience.Recent
@@ -107,13 +112,14 @@ func (p *Planner) Next(now time.Time, n int) ([]media.Key, error) {
 		p.wake(now)
 		p.refit(now)
 		p.advanceOutlook(c)
+		p.judgeReadiness(now)
 	}
 	p.check(c)
 	p.advanceRanked(c)
 	return c.keys, c.err
 }
 
-// advanceRanked shares a call between openings and the segments that are most in demand.
+// advanceRanked shares a call between openings, prepared ladders and the segments that are most in demand.
 func (p *Planner) advanceRanked(c *call) {
 	share := 1.0
 	if arrivals := p.popularity.Recent.At(c.now); arrivals > 0 {
@@ -129,7 +135,9 @@ func (p *Planner) advanceRanked(c *call) {
 				p.unopened, t.queued = p.unopened[1:], false
 			}
 			p.openings -= float64(len(c.keys) - before)
-		case len(p.ranked) > 0 && p.ranked[0].demand > 0:
+		case p.laddersTurn(c):
+			p.offerLadder(c)
+		case p.hasQuickWork():
 			p.offerBeyondOpenings(c)
 		case len(p.unopened) > 0:
 			p.openings = 0
@@ -142,6 +150,8 @@ func (p *Planner) advanceRanked(c *call) {
 	}
 	p.offered.Add(c.now, float64(len(c.keys)))
 }
+
+func (p *Planner) hasQuickWork() bool { return len(p.ranked) > 0 && p.ranked[0].demand > 0 }
 
 // Rest leaves a title out until the given time.
 func (p *Planner) Rest(id media.TitleID, until time.Time) {

@@ -96,7 +96,7 @@ func TestTrendingTitleCutsIn(t *testing.T) {
 func TestPinIsDoneOnlyWhenSavedAndDroppedWorkIsOfferedAgain(t *testing.T) {
 	l := newLibrary(t, 3, 100)
 	require.Empty(t, l.warm(10, true))
-	pins, dropped := []media.TitleID{"t3"}, media.Key{Title: "t3", Rendition: media.R720, Index: 42}
+	pins, dropped := pinsOf("t3"), media.Key{Title: "t3", Rendition: media.R720, Index: 42}
 	l.Pin(pins)
 	require.Len(t, l.warm(1000, true), 400)
 	delete(l.saved, dropped)
@@ -127,7 +127,7 @@ func TestDroppedWorkIsOfferedAgainButCannotStarveTheRest(t *testing.T) {
 func TestARestingTitleWaits(t *testing.T) {
 	l := newLibrary(t, 2, 10)
 	l.Rest("t1", l.now.Add(5*time.Second))
-	l.Pin([]media.TitleID{"t1"})
+	l.Pin(pinsOf("t1"))
 	assert.Empty(t, l.warm(100, true))
 	assert.Zero(t, share(l.warm(100, false), of("t1")))
 	l.Pin(nil)
@@ -160,7 +160,7 @@ func TestOnlyWhatMayYetBePlayedIsWarmed(t *testing.T) {
 			},
 			Delete: []ledger.Deletion{{ID: "t3", Whole: true}},
 		})
-		pins := []media.TitleID{"t1", "t2", "t3", "t4", "t5"}
+		pins := pinsOf("t1", "t2", "t3", "t4", "t5")
 		if pinned {
 			l.Pin(pins)
 		}
@@ -174,7 +174,7 @@ func TestOnlyWhatMayYetBePlayedIsWarmed(t *testing.T) {
 		l.wait(3 * time.Second)
 		assert.Len(t, l.warm(1000, pinned), 40, "a title that is released again")
 		if pinned {
-			assert.Equal(t, []media.TitleID{"t3", "t4", "t5"}, l.Pin(pins))
+			assert.Equal(t, pinsOf("t3", "t4", "t5"), l.Pin(pins))
 		}
 	}
 }

@@ -59,7 +59,7 @@ func (p *Planner) rank(t *title) {
 
 func (p *Planner) assess(t *title) {
 	p.atWork, t.demand = t.id, 0
-	if !t.Withdrawn && !p.resting(t) {
+	if !t.Withdrawn && !t.pruned && !p.resting(t) {
 		p.eachDemand(t, func(_ *track, demand float64) { t.demand = max(t.demand, demand) })
 	}
 }

@@ -49,6 +49,7 @@ func (p *Planner) offerBeyondOpenings(c *call) {
 	before := len(c.keys)
 	offered := func(t *title) float64 { return float64(len(c.keys)-before) * float64(t.tracks[0].Price) }
 	t := p.slow.next()
+	defer func() { p.ladders.noteQuickWork(t.priceOf(c.keys[before:])) }()
 	if t != nil {
 		p.offer(c, t, t.allTracks(), t.segments)
 		p.slow.owed -= time.Duration((1 - shareForSlowTitles) * offered(t))

@@ -23,16 +23,20 @@ const (
 type title struct {
 	audience.Interest
 	media.Availability
+	preparable
 	id       media.TitleID
 	tracks   []track
 	lite     *media.Track  // if it has one, which is never warmed
 	name     media.TitleID // of the tracks that state none
 	segments uint32
 	sourced  bool
-	floored  bool  // see needsFloor
-	need     *Need // under which it is counted
+	aired    *title // the revision that viewers get, if this one is staged
+	played   bool   // see played.go
+	floored  bool   // see needsFloor
+	need     *Need  // under which it is counted
 
 	startsSlowly, listedAsSlow bool
+	pruned                     bool // see pruned.go
 
 	demand  float64 // of its most wanted segment that is left
 	at      int     // its place in the ranking
@@ -58,16 +62,42 @@ type offer struct {
 
 // follow makes t a title's revision, from the beginning if that is another one.
 func (t *title) follow(row *media.Title) {
+	if t.id != row.ID {
+		t.preparable = preparableOf(&row.Plan)
+		t.floored, t.lite = needsFloor(&row.Plan), row.Plan.Track(media.RLite)
+		t.startsSlowly = row.Plan.StartsSlowly()
+	}
+	t.followTracks(row, row.Plan.Tracks())
+}
+
+// follow is title.follow for a title of the catalogue. Quick prewarm makes a staged revision ready to air, but the
+// prepared ladders are for the one that is being watched.
+func (p *Planner) follow(t *title, row *media.Title) {
+	t.follow(row)
+	if t.aired != nil && t.aired.id == row.Live {
+		return
+	}
+	t.aired = nil
+	if row.Live == "" || row.Live == row.ID {
+		return
+	}
+	if live, ok, _ := p.ledger.Title(row.Live); ok { // the next refresh tries again
+		t.aired, t.surveyed = &title{}, false
+		t.aired.follow(live)
+	}
+}
+
+func (t *title) onAir() *title { return cmp.Or(t.aired, t) }
+
+// followTracks is follow for the progress through some tracks alone.
+func (t *title) followTracks(row *media.Title, tracks []media.Track) {
 	t.Availability = row.Availability
 	t.Protection = "" // warming needs no keys, and those of a million titles take gigabytes
 	if t.id == row.ID {
 		return
 	}
 	t.id, t.segments, t.sourced, t.tracks = row.ID, row.Plan.Segments(), row.Plan.Source != nil, nil
-	tracks := row.Plan.Tracks()
-	t.name = row.NameOf(&tracks[0])
-	t.floored, t.lite = needsFloor(&row.Plan), row.Plan.Track(media.RLite)
-	t.startsSlowly = row.Plan.StartsSlowly()
+	t.name = row.NameOf(&row.Plan.Tracks()[0])
 	for i := range tracks {
 		if !tracks[i].Standby {
 			t.tracks = append(t.tracks, track{Track: &tracks[i]})
@@ -96,7 +126,28 @@ func (t *title) rewind() {
 	t.pass++
 	for i := range t.tracks {
 		t.tracks[i].next = 0
+		if t.needless && t.isReplaced(&t.tracks[i]) {
+			t.tracks[i].next = t.segments
+		}
 	}
+}
+
+func (t *title) isReplaced(k *track) bool { return t.replaced && k.Rendition.Kind() == media.Video }
+
+func (t *title) rungs() []*track {
+	return slices.DeleteFunc(t.allTracks(), func(k *track) bool { return k.Rendition.Kind() != media.Video })
+}
+
+// priceOf adds up the list prices of some of the title's segments.
+func (t *title) priceOf(keys []media.Key) (sum time.Duration) {
+	for _, key := range keys {
+		for _, k := range t.tracks {
+			if k.Rendition == key.Rendition {
+				sum += k.Price
+			}
+		}
+	}
+	return sum
 }
 
 func (t *title) allTracks() (all []*track) {
@@ -150,7 +201,7 @@ func (p *Planner) offer(c *call, t *title, tracks []*track, end uint32) (more bo
 	p.atWork = t.id
 	defer p.rank(t)
 	pass := t.pass
-	if !p.refresh(c, t) || t.pass != pass || p.resting(t) {
+	if p.refresh(c, t) == nil || t.pass != pass || p.resting(t) {
 		return c.err != nil
 	}
 	before := len(c.keys)

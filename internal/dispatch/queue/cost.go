@@ -34,7 +34,7 @@ type track struct {
 }
 
 func trackOf(plan *media.Plan, key media.Key) track {
-	return track{plan.Build, key.Title.Base(), key.Rendition.Kind(), plan.Track(key.Rendition).Copied}
+	return track{plan.BuildFor(key.Rendition), key.Title.Base(), key.Rendition.Kind(), plan.Track(key.Rendition).Copied}
 }
 
 func (t track) usual() track { return track{build: t.build, kind: t.kind, copied: t.copied} }

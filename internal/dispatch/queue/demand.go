@@ -19,6 +19,10 @@ import (
 func (q *Queue) ask(now time.Time, a *inbox.Ask) {
 	q.checkGuess(now, a)
 	q.followSwitch(now, a)
+	q.answerWithLateClaim(a)
+	if q.admission.Advises() {
+		q.timeDownload(now, a)
+	}
 	switch {
 	case a.Unread:
 		if !q.stepRun(now, *a) {
@@ -27,12 +31,12 @@ func (q *Queue) ask(now time.Time, a *inbox.Ask) {
 	case a.Left:
 		q.leave(now, a.From, a.Key)
 	case a.In > 0 && a.Start == wire.Probes:
-		q.admission.Opens(now, q.streamOf(a, a.Key))
+		q.admission.Opens(now, q.streamOf(a, a.Key, true))
 	case a.In > 0:
-		q.admission.Near(now, q.streamOf(a, a.Key), a.Sure)
+		q.admission.Near(now, q.streamOf(a, a.Key, a.Start != wire.Continues), a.Sure)
 		q.earned.Put(now, earnerOf(a), struct{}{})
 	case a.Need == wire.Nothing:
-		w, playsOn := q.classify(now, a)
+		w, playsOn := q.wantOf(now, a)
 		q.lookAhead(now, a, w, playsOn)
 	case q.leaveToRun(now, a):
 	default:
@@ -60,7 +64,7 @@ func (q *Queue) request(now time.Time, a *inbox.Ask) {
 	case a.Need == wire.RebuildLater:
 		j.background = j.background.merge(now, want{priority: media.Restore, due: now})
 		q.rank(now, j)
-	case a.Again && known && !first:
+	case a.Again && known && !first && !j.request.unbooked:
 		j.request.until = now.Add(waitedFor)
 		due, pressing := q.dueAfter(now.Sub(j.requested))
 		if j.request.newcomer && a.Viewer == 0 { // it may be a crawler's, and its origin refuses it in time
@@ -68,34 +72,59 @@ func (q *Queue) request(now time.Time, a *inbox.Ask) {
 			due = longestWait + slack
 		}
 		if pressing && a.Start != wire.Probes {
-			j.request.due = minTime(j.request.due, j.requested.Add(due))
+			j.request.due = minTime(j.request.due, maxTime(j.requested, j.request.notBefore()).Add(due))
 		}
 		q.rank(now, j)
+		q.noteOpen(now, a)
 		q.watchOn(now, a, j)
 	default:
-		w, playsOn := q.classify(now, a)
-		firstAndOnly := first && a.Requests <= 1
-		restatesTheOnly := j.alone && a.Again
-		onlyRequest := firstAndOnly || restatesTheOnly
-		trustedStart := !w.by.IsZero() && playsOn
-		j.alone = onlyRequest && a.Start != wire.Starts && !trustedStart
+		w, playsOn := q.wantOf(now, a)
 		if a.Waited >= longestWait {
-			w.due = minTime(w.due, now)
+			w.due = minTime(w.due, maxTime(now, w.notBefore()))
 		}
 		j.request = j.request.merge(now, w)
 		if first {
-			j.behind, j.requested = time.Time{}, now
-			q.lineUp(now, j)
+			j.requested = now
+		}
+		q.noteOpen(now, a)
+		if a.Viewer == 0 && a.Key.Rendition.Kind() == media.Video {
+			firstAndOnly, restatesTheOnly := first && a.Requests <= 1, j.alone && a.Again
+			onlyRequest, trustedStart := firstAndOnly || restatesTheOnly, !w.by.IsZero() && playsOn
+			j.alone = onlyRequest && a.Start != wire.Starts && !trustedStart
+			if first {
+				j.behind = time.Time{}
+				q.lineUp(now, j)
+			}
 		} else {
-			q.rank(now, j)
+			j.alone = false
 		}
-		if !j.alone || j.behind.IsZero() { // or else its player is far ahead already
-			q.lookAhead(now, a, w, playsOn)
-		}
+		q.rank(now, j)
+		q.lookAhead(now, a, w, playsOn)
+		q.unbookLanes(now, a)
 	}
 	if a.Again {
 		q.tellState(now, a, j)
-		q.tellUnrecorded(a.From, j)
+	}
+}
+
+// unbookLanes leaves one booking at most for the consecutive requests of a client without a ticket. They come in any
+// order, and each would otherwise book a viewer of its own for the segment after it.
+func (q *Queue) unbookLanes(now time.Time, a *inbox.Ask) {
+	if a.Viewer != 0 || a.Key.Rendition.Kind() != media.Video {
+		return
+	}
+	isOpen := func(index uint32) bool {
+		j := q.awaited(now, a.Key.At(index))
+		return j != nil && j.request.viewer == 0
+	}
+	next := a.Key.Index + 1
+	if isOpen(next) || isOpen(next+1) {
+		q.admission.Leave(a.Key.At(next))
+	}
+	for back := range min(a.Key.Index, ticketlessGap) {
+		if isOpen(a.Key.Index - back - 1) {
+			q.admission.Leave(a.Key.At(a.Key.Index - back))
+		}
 	}
 }
 
@@ -126,12 +155,16 @@ func (q *Queue) jobFor(now time.Time, a *inbox.Ask) (j *job, answer wire.Answer,
 	return j, answer, false
 }
 
-// record is a segment's, which this queue may have had saved since the ledger was read.
+// record is a segment's, which this queue may have had saved since the ledger was read. A deputy's ledger may also lag.
 func (q *Queue) record(now time.Time, key media.Key, f inbox.Facts) *ledger.Record {
-	if m, ok := q.made.Get(now, key); ok && !m.at.Before(f.Read) {
-		return m.record
+	m, ok := q.made.Get(now, key)
+	if !ok {
+		return f.Record
 	}
-	return f.Record
+	if f.Record != nil && m.at.Before(f.Read) {
+		return f.Record
+	}
+	return m.record
 }
 
 // lookAhead wishes for the segments after a request's, and books its viewer with admission. w is the want of the
@@ -142,17 +175,20 @@ func (q *Queue) lookAhead(now time.Time, a *inbox.Ask, w want, playsOn bool) {
 	ahead.viewer, ahead.buffered = a.Viewer, w.buffered
 	depth, kind := q.policy.Lookahead, a.Key.Rendition.Kind()
 	if !playsOn && a.Need != wire.Nothing {
-		ahead.due = now.Add(speculative)
+		ahead.due, ahead.unproven = now.Add(speculative), true
 	} else if kind != media.Video {
 		ahead.due = now
 	}
 	if kind == media.Audio {
 		depth *= q.audioDepth(a)
 	}
+	if kind == media.Video && q.waitsForEachSegment(a, w) {
+		depth = 0
+	}
 	further := q.spreadDepth(a)
 	for n := range min(depth+further, wire.MaxLookahead) {
 		ahead.spread = further > 0
-		ahead.due = ahead.due.Add(media.SegmentLength)
+		ahead.due = ahead.due.Add(scale(media.SegmentLength, 1/(1+a.Faster)))
 		if key := a.Key.At(a.Key.Index + uint32(n) + 1); a.Ahead&(1<<n) != 0 && a.Plan.Has(key) {
 			next := ahead
 			if n == 0 && kind == media.Audio && w.priority == media.Start { // it is asked for before the video comes, which would suspend it
@@ -164,12 +200,20 @@ func (q *Queue) lookAhead(now time.Time, a *inbox.Ask, w want, playsOn bool) {
 	}
 	needsNext := a.Ahead&1 != 0 || a.Need == wire.Rebuild
 	if needsNext && kind == media.Video { // audio is booked with its video
-		stream := q.streamOf(a, a.Key.At(a.Key.Index+1))
-		if !playsOn {
+		stream := q.streamOf(a, a.Key.At(a.Key.Index+1), !w.by.IsZero())
+		stream.Seeks = w.seeks
+		if !playsOn || w.extraLane {
 			stream.Price, stream.Least = 0, 0
 		}
 		q.admission.Watch(now, stream)
 	}
+}
+
+// waitsForEachSegment reports whether a viewer gains nothing by lookahead. On a full cluster one with a buffer waits
+// for every segment in any case, and what is made ahead of it is wasted whenever it seeks, switches or leaves. A large
+// cluster can't do without, since its runs are leased as lookahead.
+func (q *Queue) waitsForEachSegment(a *inbox.Ask, w want) bool {
+	return a.Need == wire.Segment && a.Faster == 0 && q.waitsAnyway(&w) && q.admission.Tightness() > 0 && !q.large()
 }
 
 // spreadDepth is how many more segments are made ahead of a client that fetches faster than it could watch, as a
@@ -191,22 +235,30 @@ func (q *Queue) idleSlots() int {
 }
 
 // streamOf describes to admission an ask's viewer, on its way to an unsaved segment.
-func (q *Queue) streamOf(a *inbox.Ask, unsaved media.Key) admission.Stream {
+func (q *Queue) streamOf(a *inbox.Ask, unsaved media.Key, starts bool) admission.Stream {
 	s := admission.Stream{Key: unsaved, In: a.In, Viewer: a.Viewer, Price: q.segmentPrice(a.Key, a.Facts), Stock: a.Stock}
 	s.Least, s.Buffer, s.Lost = s.Price, a.Buffer, a.Need == wire.Rebuild
+	s.Holds, s.Faster = a.Buffer+media.SegmentLength, a.Faster
+	if a.Viewer == 0 {
+		s.Holds += time.Duration(a.Neared) * media.SegmentLength
+	}
+	if a.Need != wire.Rebuild { // or else what the ledger calls saved may be lost too
+		s.Saved = a.SavedShare
+	}
 	if a.Viewer == 0 { // such viewers are hardly ranked by their buffers, so some run dry well before the rest
 		s.Buffer /= 2
 	}
+	bookLostPrepared(&s, a)
 	// A viewer who finds its segment made, and is in no hurry, holds all that it wants.
 	content := a.Need == wire.Nothing && !a.Eager
 	// Many who start never play on, so admission counts their empty buffers only while they wait.
-	s.Starts = a.Start != wire.Continues
+	s.Starts = starts
 	if content || s.Starts {
 		s.Buffer = admission.AmpleBuffer
 	}
 	if own := a.Plan.Track(a.Key.Rendition); own.Rendition.Kind() == media.Video && own.Price > 0 {
 		s.Plan = a.Plan
-		s.Least = scale(s.Price, min(1, float64(a.Plan.Cheapest().Price)/float64(own.Price)))
+		s.Least = scale(s.Price, min(1, float64(a.Plan.CheapestIn(own.Rendition.Form()).Price)/float64(own.Price)))
 	}
 	return s
 }
@@ -217,7 +269,12 @@ func (q *Queue) watchOn(now time.Time, a *inbox.Ask, j *job) {
 	watches := a.Viewer != 0 || j.want.believed(now)
 	needsNext := a.Ahead&1 != 0 || a.Need == wire.Rebuild
 	if watches && needsNext && j.want.by.IsZero() && j.key.Rendition.Kind() == media.Video {
-		q.admission.Watch(now, q.streamOf(a, next))
+		stream := q.streamOf(a, next, false)
+		isOneOfMany := j.request.inLanes || !j.behind.IsZero()
+		if a.Viewer == 0 && isOneOfMany { // it may be one of a download's many, which would each stay booked through a rest
+			stream.Holds = 0
+		}
+		q.admission.Watch(now, stream)
 	}
 }
 
@@ -235,6 +292,7 @@ func (q *Queue) leave(now time.Time, origin member.ID, key media.Key) {
 	if !j.request.live(now) { // only repair waited, and its job keeps its rank
 		return
 	}
+	q.refundSeek(now, &j.request)
 	j.request = want{}
 	j.ahead = want{priority: media.Lookahead, origin: origin, due: now.Add(speculative), until: now.Add(min(now.Sub(j.asked), waitedFor))}
 	q.rank(now, j)
@@ -280,7 +338,7 @@ func (q *Queue) newJob(key media.Key, f inbox.Facts) *job {
 	q.serial++
 	j := new(q.draftJob(key, f))
 	j.order = q.serial
-	if t := q.troubles[j.file()]; t != nil {
+	if t := q.troubles[j.troubleKey()]; t != nil {
 		j.failedOn = slices.Clone(t.unfit)
 	}
 	q.jobs[key] = j

@@ -34,7 +34,7 @@ func (q *Queue) dispatch(now time.Time) {
 // offer leases a job, or sets it aside so that it does not hold up others. It reports false if the cluster is simply full.
 func (q *Queue) offer(now time.Time, j *job) bool {
 	switch {
-	case q.disks.Refusal == "" && q.builders[j.plan.Build] > 0:
+	case q.disks.Refusal == "" && q.builders[j.build()] > 0:
 		j.unserved = time.Time{}
 		if q.continueRun(now, j) {
 			return true
@@ -45,7 +45,7 @@ func (q *Queue) offer(now time.Time, j *job) bool {
 	case j.want.priority.Background():
 		q.settle(j, q.whyUnserved(now, j))
 		return true
-	case q.disks.Refusal != "": // room may come back, so it is only a hold-up
+	case q.disks.Refusal != "" || q.awaitsOwnSlots(): // room or slots may come, so it is only a hold-up
 		j.unserved = time.Time{}
 	case j.unserved.IsZero():
 		j.unserved = now
@@ -132,6 +132,7 @@ func (q *Queue) place(now time.Time, j *job) (placed, room bool) {
 
 func (q *Queue) placeAvoiding(now time.Time, j *job, avoid []*worker) (placed, room bool) {
 	list, room := q.shortlist(j, avoid, j.slight(), make([]*worker, 0, candidates))
+	list = q.addNeighbours(j, avoid, list)
 	best := q.emptiest(j, list)
 	if w := q.favourite(j); w != nil && j.fits(w, avoid) {
 		best = w
@@ -154,6 +155,9 @@ func (q *Queue) emptiest(j *job, list []*worker) (best *worker) {
 			room -= w.load[media.Playback] + w.slightStarts()*w.report.Slots
 		}
 		score := float64(room)/float64(w.report.Slots+q.overcommit(w)) - w.booking(0)
+		if q.isNear(j, w) {
+			score += nearShare
+		}
 		if best == nil || score > bestScore {
 			best, bestScore = w, score
 		}
@@ -166,7 +170,7 @@ func (q *Queue) favourite(j *job) *worker {
 	tier := j.want.tier()
 	// Copies that an origin could not reach are best made again where it is sure to reach them.
 	if j.expect != nil {
-		if w := q.byID[j.want.origin]; w != nil && q.room(w, tier) >= j.parts {
+		if w := q.byID[j.want.origin]; w != nil && q.room(w, tier) >= j.parts && !j.wouldQueueLong(w) {
 			return w
 		}
 	}
@@ -196,6 +200,9 @@ func (q *Queue) placeStart(now time.Time, j *job, list []*worker) {
 		end += scale(q.policy.StartTime, w.booking(0)) // a run will follow the start
 		if w.unreliable(now) {
 			end += wire.SlightHoldUp
+		}
+		if q.isNear(j, w) {
+			end -= nearTime
 		}
 		switch {
 		case best[0] == nil || end < finish[0]:

@@ -79,7 +79,7 @@ func TestAStartIsHedgedOnceItsWorkerMissesAReport(t *testing.T) {
 func TestAStartThatTheLastCoordinatorIsMakingIsHedgedAtOnce(t *testing.T) {
 	for worker, want := range map[member.ID]int{1: 1, 2: 2} {
 		r, k := successorOf(t, 2), key("t", 0)
-		r.held[worker][k] = wire.Held{Key: k, Epoch: epoch - 1, Terms: wire.Terms{Priority: media.Start, Width: 4}}
+		r.held[worker][k] = wire.Held{Key: k, Queue: epoch - 1, Terms: wire.Terms{Priority: media.Start, Width: 4}}
 		r.pass(2 * queue.TickEvery)
 		require.Len(t, r.holders(k), want, "on %s", worker)
 	}

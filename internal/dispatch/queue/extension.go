@@ -64,10 +64,13 @@ func (q *Queue) extend(now time.Time, s inbox.Segment, w want) bool {
 		}
 		return true
 	}
+	if _, isClaimed := q.extensionClaims[s.Key]; isClaimed {
+		return true
+	}
 	j := q.draftJob(s.Key, s.Facts) // only to price and place the segment
 	j.want = w
 	justMade := r.worker == nil && q.record(now, s.Key, s.Facts) != nil
-	if justMade || q.disks.Refusal != "" || q.troubles[j.file()] != nil {
+	if justMade || q.disks.Refusal != "" || q.troubles[j.troubleKey()] != nil {
 		return false
 	}
 	before := q.unfinishedBefore(&j)
@@ -210,11 +213,37 @@ func (q *Queue) extensionResult(now time.Time, w *worker, r *wire.Result) {
 		}
 		return
 	}
+	if _, isClaimed := q.extensionClaims[r.Claim.Key]; isClaimed {
+		return
+	}
+	q.extensionClaims[r.Claim.Key] = nil
+	q.noteClaim(r.Claim, w.guest())
 	q.batch.Command.Claims = append(q.batch.Command.Claims, r.Claim)
 	q.batch.pending[0] = append(q.batch.pending[0], pending{worker: w, at: now, timing: r.Timing, price: r.Price, slotTime: r.SlotTime})
 }
 
-// judgeExtension takes the ledger's verdict on such a result. Somebody may have begun to wait for it meanwhile.
+// awaitExtensionClaim has a new job wait for the verdict on its segment, if an extension has claimed that already.
+// Otherwise a log that is behind would get each claim twice, and fall further behind.
+func (q *Queue) awaitExtensionClaim(j *job) bool {
+	if _, isClaimed := q.extensionClaims[j.key]; !isClaimed || j.expect != nil {
+		return false
+	}
+	q.extensionClaims[j.key], j.claimed = j, true
+	q.hurry = q.hurry || j.want.priority == media.Start
+	return true
+}
+
+// endExtensionClaim gives the job that has waited for it, if any.
+func (q *Queue) endExtensionClaim(key media.Key) *job {
+	j := q.extensionClaims[key]
+	delete(q.extensionClaims, key)
+	if j != q.jobs[key] {
+		return nil
+	}
+	return j
+}
+
+// judgeExtension takes the ledger's verdict on a claim that no job waits for. One may have been leased meanwhile.
 func (q *Queue) judgeExtension(now time.Time, p pending, verdict ledger.Verdict, c *ledger.Claim) {
 	if verdict == ledger.Conflict {
 		q.conflict(p.worker, c.Key)
@@ -224,8 +253,11 @@ func (q *Queue) judgeExtension(now time.Time, p pending, verdict ledger.Verdict,
 	}
 	q.effects.Counts.addSaved(c.Key, wire.Lookahead, p)
 	p.job = q.jobs[c.Key]
-	// Of two receipts both must have been good. With more, the job learns the holders when its worker claims again.
-	if p.job != nil && p.job.expect == nil && len(c.Receipts) == 2 {
-		q.settleSaved(now, p, new(c.Record()))
+	switch record := recordOf(c, verdict); {
+	case record == nil: // a job learns the holders when its worker claims again
+	case p.job != nil && p.job.expect == nil:
+		q.settleSaved(now, p, record)
+	case !q.authority.IsFirst(): // a deputy's own ledger has yet to show it
+		q.made.Put(now, c.Key, &made{now, record})
 	}
 }

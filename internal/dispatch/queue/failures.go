@@ -28,6 +28,22 @@ func fileOf(plan *media.Plan, key media.Key) media.TitleID {
 
 func (j *job) file() media.TitleID { return fileOf(j.plan, j.key) }
 
+// troubleKey names what shares a trouble. Each form of a file has its own, since an encoder of its own makes it.
+type troubleKey struct {
+	file media.TitleID
+	form media.Form
+}
+
+func troubleKeyOf(plan *media.Plan, key media.Key) troubleKey {
+	return troubleKey{fileOf(plan, key), key.Rendition.Form()}
+}
+
+func (j *job) troubleKey() troubleKey { return troubleKeyOf(j.plan, j.key) }
+
+func (k troubleKey) compare(other troubleKey) int {
+	return cmp.Or(cmp.Compare(k.file, other.file), cmp.Compare(k.form, other.form))
+}
+
 // trouble is a title's file that lately gave no segment, here or there. It gets no background work for a time that
 // doubles with each failure. Viewers may still ask, since a fault may lie in one part of the file, and any success
 // ends the rest.
@@ -51,10 +67,10 @@ type failure struct {
 }
 
 func (q *Queue) troubleOf(now time.Time, j *job) *trouble {
-	t := q.troubles[j.file()]
+	t := q.troubles[j.troubleKey()]
 	if t == nil {
 		t = &trouble{source: j.plan.Source, failed: map[media.Key]failure{}}
-		q.troubles[j.file()] = t
+		q.troubles[j.troubleKey()] = t
 	}
 	t.noted = now
 	return t
@@ -62,12 +78,12 @@ func (q *Queue) troubleOf(now time.Time, j *job) *trouble {
 
 // failure says why a segment is not being tried, if it is not.
 func (q *Queue) failure(now time.Time, key media.Key, plan *media.Plan, background bool) (a wire.Answer, failed bool) {
-	t := q.troubles[fileOf(plan, key)]
+	t := q.troubles[troubleKeyOf(plan, key)]
 	switch {
 	case t == nil:
 		return a, false
 	case moved(t.source, plan):
-		delete(q.troubles, fileOf(plan, key))
+		delete(q.troubles, troubleKeyOf(plan, key))
 		return a, false
 	case now.Before(t.failed[key].until):
 		return t.failed[key].answer, true
@@ -78,17 +94,12 @@ func (q *Queue) failure(now time.Time, key media.Key, plan *media.Plan, backgrou
 
 // moved reports whether an import or a reading has changed where or what a title's source is.
 func moved(from *media.Source, now *media.Plan) bool {
-	if from == nil {
-		return false
-	}
-	to := now.Source
-	return to.Location != from.Location || to.Fingerprint != from.Fingerprint || to.Mark != from.Mark || to.Version != from.Version ||
-		len(to.Digest) != len(from.Digest)
+	return from != nil && !from.SameRecord(now.Source)
 }
 
 // resting says why a segment's title gets no background work, if it gets none.
 func (q *Queue) resting(now time.Time, key media.Key, plan *media.Plan) (a wire.Answer, resting bool) {
-	if t := q.troubles[fileOf(plan, key)]; t != nil && now.Before(t.last.until) {
+	if t := q.troubles[troubleKeyOf(plan, key)]; t != nil && now.Before(t.last.until) {
 		return wire.Answer{Key: key, Failure: t.last.answer.Failure, Retry: true}, true
 	}
 	return a, false
@@ -101,24 +112,26 @@ func (q *Queue) backOff(now time.Time, j *job, a wire.Answer, mayPass bool, leas
 	if !now.Before(t.last.until) {
 		t.rest = min(max(least, 2*t.rest), longestRest)
 		t.last.until = now.Add(t.rest)
-		q.effects.Rests = append(q.effects.Rests, Rest{a.Key.Title, t.last.until})
+		if !j.key.Rendition.IsPrepared() { // the planner spaces its passes over a ladder by itself
+			q.effects.Rests = append(q.effects.Rests, Rest{a.Key.Title, t.last.until})
+		}
 	}
 }
 
 // mended notes that a title has given a segment.
-func (q *Queue) mended(id media.TitleID) {
+func (q *Queue) mended(id troubleKey) {
 	if t := q.troubles[id]; t != nil {
 		t.last, t.rest = failure{}, 0
 	}
-	delete(q.unreadable, id)
+	delete(q.unreadable, id.file)
 }
 
 // Mended takes a member's word that the sources of some titles are sound again. Their segments may be tried at once.
 func (q *Queue) Mended(titles map[media.TitleID]bool) {
-	for file, t := range q.troubles {
-		if titles[file.Base()] {
+	for id, t := range q.troubles {
+		if titles[id.file.Base()] {
 			clear(t.failed)
-			q.mended(file)
+			q.mended(id)
 		}
 	}
 }
@@ -129,7 +142,7 @@ func (q *Queue) forgive(now time.Time) {
 		return
 	}
 	q.forgiven = now
-	maps.DeleteFunc(q.troubles, func(_ media.TitleID, t *trouble) bool {
+	maps.DeleteFunc(q.troubles, func(_ troubleKey, t *trouble) bool {
 		maps.DeleteFunc(t.failed, func(_ media.Key, f failure) bool { return now.After(f.until) })
 		return now.Sub(t.noted) > t.rest+longestRest
 	})
@@ -259,7 +272,10 @@ type capability struct {
 	kind  media.Kind
 }
 
-func (j *job) capability() capability { return capability{j.plan.Build, j.key.Rendition.Kind()} }
+// build names the encoder that a worker needs for the job.
+func (j *job) build() string { return j.plan.BuildFor(j.key.Rendition) }
+
+func (j *job) capability() capability { return capability{j.build(), j.key.Rendition.Kind()} }
 
 // blame keeps a title from the workers that failed where another succeeded. One title may be at fault itself, so
 // a worker is taken out of service only if its encoder goes wrong on several, one after another: a single stall or
@@ -325,5 +341,5 @@ func (q *Queue) whyUnserved(now time.Time, j *job) wire.Answer {
 			return wire.Answer{Key: j.key, Retry: true, Failure: fmt.Sprintf("%s: %s", w.id, cmp.Or(w.fault(now), "it does not answer"))}
 		}
 	}
-	return wire.Answer{Key: j.key, Retry: true, Failure: fmt.Sprintf("no node that is up has the encoder %q", j.plan.Build)}
+	return wire.Answer{Key: j.key, Retry: true, Failure: fmt.Sprintf("no node that is up has the encoder %q", j.build())}
 }

@@ -216,6 +216,35 @@ func TestTheLineMovesWhileSlotsAreIdle(t *testing.T) {
 	}
 }
 
+// Seventeen starts in 1080p have 34 of the 35 slots, and will all end at once.
+func TestTheLineMovesBeforeSlotsAreIdleIfViewersAreSlowToAsk(t *testing.T) {
+	r := newRig(t, 5, 7)
+	r.pass(time.Second)
+	arrive := func(from, to uint64) (firsts []wire.Ask) {
+		var d wire.Demand
+		for number := from; number <= to; number++ {
+			first := key(fmt.Sprint("t", number), 0)
+			arrival := wire.Arrival{Title: first.Title, Unsaved: wire.Unsaved{1, 1, 1, 1}, Cold: true, Waits: true}
+			if from > 1 { // the first ones came in on their origin's credit
+				arrival.Number = number
+			}
+			d.Arrivals, firsts = append(d.Arrivals, arrival), append(firsts, need(first))
+		}
+		r.demand(1, &d)
+		return firsts
+	}
+	firsts := arrive(1, 17)
+	r.pass(100 * time.Millisecond)
+	r.ask(1, firsts...)
+	arrive(18, 120)
+	r.pass(200 * time.Millisecond)
+	require.GreaterOrEqual(t, len(r.verdicts), 17, "enough to take over every slot")
+	require.Less(t, len(r.verdicts), 50, "and not the whole line")
+	for _, v := range r.verdicts {
+		require.Positive(t, v.Rungs)
+	}
+}
+
 func TestARebuildThatSeemsToContinueUsesSpareSlots(t *testing.T) {
 	r := newRig(t, 5, 32)
 	r.pass(time.Second)

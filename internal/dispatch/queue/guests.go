@@ -30,7 +30,7 @@ func (w *worker) guest() bool { return w.id.Role() == member.RoleWorker }
 // Until then the cluster looks smaller than it is, and admission would turn viewers away for that.
 func (q *Queue) guestsBack(now time.Time) bool {
 	expected := q.lastFleet.Workers
-	return len(q.workers)-len(q.holders) >= expected-expected/10 || now.Sub(q.born) >= suspectAfter
+	return len(q.workers)-len(q.members) >= expected-expected/10 || now.Sub(q.born) >= suspectAfter
 }
 
 // forgetGuests drops those that are gone, once their leases have been moved. One that was only paused comes back as new.
@@ -72,17 +72,14 @@ func (j *job) onlyGuestsHold() bool {
 
 // turnToMembers keeps a job from guests after one has not made it, unless no member could make it either.
 func (q *Queue) turnToMembers(j *job) {
-	j.guestFailed = slices.ContainsFunc(q.holders, func(h *holder) bool {
-		w := q.byID[h.id]
-		return w.usable && w.builds(j)
-	})
+	j.guestFailed = slices.ContainsFunc(q.members, func(w *worker) bool { return w.usable && w.builds(j) })
 }
 
 // fleet counts the slots that the cluster has, and those that it should have.
 func (q *Queue) fleet(now time.Time) wire.Fleet {
-	f := wire.Fleet{Workers: len(q.workers) - len(q.holders), Slots: q.slots, WorkerSlots: q.slots}
-	for _, h := range q.holders {
-		f.WorkerSlots -= q.byID[h.id].counted
+	f := wire.Fleet{Workers: len(q.workers) - len(q.members), Slots: q.slots, WorkerSlots: q.slots}
+	for _, w := range q.members {
+		f.WorkerSlots -= w.counted
 	}
 	wanted := q.admission.SlotsWanted()
 	if q.slots > 0 { // from reference slots to the cluster's own, which may be slower

@@ -98,6 +98,22 @@ func TestGuestsComeAndGoAndLeaveNoTrace(t *testing.T) {
 	}
 }
 
+func TestAGuestKeepsItsBuildsUntilItNamesOthers(t *testing.T) {
+	r := newRig(t, 3, 1)
+	g := r.addGuest()
+	has := func(report wire.Report) bool {
+		report.Slots = guestSlots
+		r.hear(g.id, wire.Uplink{Report: &report})
+		r.step()
+		return r.Builds(r.now, "rare")
+	}
+	require.True(t, has(wire.Report{Builds: []string{"rare"}}))
+	require.True(t, has(wire.Report{Brief: true, SameBuilds: true}))
+	require.True(t, has(wire.Report{Brief: true, SameBuilds: true}))
+	require.False(t, has(wire.Report{Fault: "no encoder works"}))
+	require.False(t, has(wire.Report{Brief: true, SameBuilds: true}))
+}
+
 func TestAGuestThatLeavesFinishesItsWorkAndTakesNoMore(t *testing.T) {
 	r := newRig(t, 3, 1)
 	g := r.addGuest()

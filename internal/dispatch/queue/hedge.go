@@ -138,18 +138,18 @@ func (q *Queue) hedgeOnAnotherHost(now time.Time, l *lease) (placed bool) {
 		return false
 	}
 	avoid := slices.Clone(j.failedOn)
-	for _, h := range q.holders {
-		onItsHost := func(tried *lease) bool { return q.hosts[tried.worker.id] == q.hosts[h.id] }
+	for _, w := range q.members {
+		onItsHost := func(tried *lease) bool { return q.hosts[tried.worker.id] == q.hosts[w.id] }
 		if slices.ContainsFunc(j.leases, onItsHost) {
-			avoid = append(avoid, q.byID[h.id])
+			avoid = append(avoid, w)
 		}
 	}
-	fits := func(h *holder) bool { return j.fits(q.byID[h.id], avoid) }
+	fits := func(w *worker) bool { return j.fits(w, avoid) }
 	helpedElsewhere := j.helper != nil && !j.helper.worker.guest() && !slices.Contains(avoid, j.helper.worker)
-	if helpedElsewhere && !slices.ContainsFunc(q.holders, fits) {
+	if helpedElsewhere && !slices.ContainsFunc(q.members, fits) {
 		q.release(j.helper) // so that it may take the whole job
 	}
-	if slices.ContainsFunc(q.holders, fits) {
+	if slices.ContainsFunc(q.members, fits) {
 		placed, _ = q.placeAvoiding(now, j, avoid)
 	}
 	return placed

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/wick-cluster/wick/internal/dispatch/inbox"
+	"github.com/wick-cluster/wick/internal/dispatch/playhead"
 	"github.com/wick-cluster/wick/internal/dispatch/wire"
 	"github.com/wick-cluster/wick/internal/media"
 )
@@ -16,7 +17,8 @@ import (
 
 // tellState answers a restated ask.
 func (q *Queue) tellState(now time.Time, a *inbox.Ask, j *job) {
-	if q.builders[j.plan.Build] > 0 { // a job that is far back in the queue has not been offered since they returned
+	q.vouchOnFullDisks(a)
+	if q.builders[j.build()] > 0 { // a job that is far back in the queue has not been offered since they returned
 		j.unserved = time.Time{}
 	}
 	if !j.unserved.IsZero() && now.Sub(j.unserved) >= slack { // a disk that has just recovered has yet to say so
@@ -25,8 +27,8 @@ func (q *Queue) tellState(now time.Time, a *inbox.Ask, j *job) {
 	}
 	steady := speculative // all others wait their turn, however long it takes
 	// An origin takes this for a newcomer's, even if the queue has guessed that it plays on.
-	followsNothing := a.MayStart() && !a.Follows
-	if j.want.newcomer || followsNothing {
+	begins := playhead.Classify(playhead.Evidence{Trail: a.Start, Follows: a.Follows}).Begins()
+	if j.want.newcomer || begins {
 		steady = 0
 		for _, l := range j.leases { // its steadiest lease speaks for it
 			if l.behindOthers() {
@@ -39,7 +41,7 @@ func (q *Queue) tellState(now time.Time, a *inbox.Ask, j *job) {
 	}
 	answers := q.answers(a.From)
 	answers.HoldUps = append(answers.HoldUps, wire.HoldUp{Key: j.key, Ago: steady})
-	follows := a.Start == wire.Continues || a.Follows || q.followsRequest(now, j)
+	follows := a.Start == wire.Continues || a.Follows || j.request.inLanes || q.followsRequest(now, a, j)
 	follows = q.followsUnsaved(now, j, follows) || follows
 	// With a ticket, only the coordinator may know that a request plays on: its origin's ledger can lag.
 	originKnows := a.Start == wire.Continues && a.Viewer == 0
@@ -48,10 +50,15 @@ func (q *Queue) tellState(now time.Time, a *inbox.Ask, j *job) {
 	}
 }
 
-// followsRequest reports whether a viewer waits for the segment before a job's, in some rung.
-func (q *Queue) followsRequest(now time.Time, j *job) bool {
+// followsRequest reports whether an ask's viewer may be waiting for the segment before, in some rung. A CDN can hide its
+// request behind that of another who plays there. But another ticket's start shows nobody who has something to watch.
+func (q *Queue) followsRequest(now time.Time, a *inbox.Ask, j *job) bool {
 	for before := range j.plan.InEachRung(j.key.At(j.key.Index - 1)) {
-		if other := q.jobs[before]; other != nil && other.request.live(now) {
+		other := q.jobs[before]
+		if other == nil || !other.request.live(now) {
+			continue
+		}
+		if isStrangersStart := other.request.newcomer && other.request.viewer != a.Viewer; !isStrangersStart {
 			return true
 		}
 	}

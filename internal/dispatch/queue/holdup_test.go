@@ -114,6 +114,26 @@ func TestASegmentThatFollowsAnotherRequestIsNoNewcomers(t *testing.T) {
 	require.Equal(t, []media.Key{second, second, second}, r.follow, "and once it is saved")
 }
 
+func TestAnotherViewersStartDoesNotMakeTheNextSegmentAWatchers(t *testing.T) {
+	const seeker, stranger = 7, 8
+	before, sought := key("film", 5), key("film", 6)
+	for name, c := range map[string]struct {
+		waits   wire.Request
+		follows bool
+	}{
+		"a start": {waits: wire.Request{Viewer: stranger, Ask: need(before)}},
+		"a viewer who plays, whose request a CDN may share": {
+			waits: wire.Request{Viewer: stranger, Stated: true, Ask: wire.Ask{Key: before, Need: wire.Segment, Start: wire.Continues}}, follows: true,
+		},
+		"its own start": {waits: wire.Request{Viewer: seeker, Ask: need(before)}, follows: true},
+	} {
+		r := newRig(t, 3, 8)
+		r.request(wire.Request{Viewer: seeker, Ask: need(sought)}, c.waits)
+		r.request(wire.Request{Viewer: seeker, Ask: wire.Ask{Key: sought, Need: wire.Segment, Again: true}})
+		require.Equal(t, c.follows, len(r.follow) > 0, name)
+	}
+}
+
 // The queue takes the request for that of the viewer who has just had the segment before. Its origin knows better.
 func TestAStartThatWasTakenForPlayingOnHearsThatItIsHeldUp(t *testing.T) {
 	r := newRig(t, 1, 1)

@@ -10,7 +10,6 @@ import (
 	"github.com/wick-cluster/wick/internal/encode"
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/media"
-	"github.com/wick-cluster/wick/internal/saved"
 )
 
 // tiers is the size of an array that wire.Tier indexes.
@@ -35,8 +34,6 @@ type job struct {
 	leases  []*lease
 	helper  *lease // makes the second part for leases[0]
 	claimed bool
-	// unrecorded is the claim, if its bytes may be served before it is committed.
-	unrecorded *saved.Claim
 
 	heap     *jobHeap // that it is in
 	heapAt   int
@@ -54,7 +51,9 @@ type job struct {
 // counted is what a job adds to the queue's running totals.
 type counted struct {
 	starting, awaited time.Duration
+	encoding          time.Duration // starting, while it is leased and not yet encoded
 	claim             urgency
+	optional          int // its parts, if it would only fill idle slots
 }
 
 func (j *job) leaseOn(w *worker) *lease {
@@ -68,20 +67,28 @@ func (j *job) isEncoded() bool {
 	return j.claimed || slices.ContainsFunc(j.leases, func(l *lease) bool { return l.encoded })
 }
 
-// recount brings the totals in line with a job. A start counts until it is saved, unless it waits for its source
-// or for a host.
+// recount brings the totals in line with a job. A start counts until it is saved, unless it waits for its source,
+// for a host, or for a late commit.
 func (q *Queue) recount(j *job) {
 	var c counted
 	lastLeaseWaits := len(j.leases) > 0 && !j.leases[len(j.leases)-1].waiting.IsZero()
 	waitsForSource := j.heap == &q.parked || lastLeaseWaits
 	waitsForHost := slices.ContainsFunc(j.leases, func(l *lease) bool { return l.awaitsHost })
-	if j.want.priority == media.Start && !j.want.due.IsZero() && !j.slight() && !waitsForSource && !waitsForHost {
+	if j.want.priority == media.Start && !j.want.due.IsZero() && !j.slight() && !waitsForSource && !waitsForHost && !q.hasLateClaim(j.key) {
 		c.starting, c.claim = q.price(j), j.want.urgency
 	}
+	if len(j.leases) > 0 && !j.isEncoded() {
+		c.encoding = c.starting
+	}
+	q.encoding += c.encoding - j.encoding
 	waitsForSlots := j.heap != nil && j.heap != &q.parked && j.heap != &q.following
 	if waitsForSlots && j.want.believed(q.ticked) && j.want.priority.Awaited() {
 		c.awaited = q.price(j)
 	}
+	if j.want.unproven || j.want.waitsItsTurn(q.ticked) {
+		c.optional = j.parts
+	}
+	q.optional += c.optional - j.optional
 	q.admission.Load.Starting += c.starting - j.starting
 	q.admission.Load.Awaited += c.awaited - j.awaited
 	q.startsByUrgency[j.claim]--

@@ -18,10 +18,11 @@ type lease struct {
 	shared bool      // a helper makes the second part
 	lead   member.ID // if set, this is the helper's lease, and that node gets its part
 
-	takenOver bool // from an extension, so its run has moved past it already
-	oneSlot   bool // its parts are made one after the other
-	tier      media.Priority
-	slots     int // what it adds to the worker's load
+	guestHelps bool // that helper is no member
+	takenOver  bool // from an extension, so its run has moved past it already
+	oneSlot    bool // its parts are made one after the other
+	tier       media.Priority
+	slots      int // what it adds to the worker's load
 
 	born, termed, sent     time.Time
 	stuck, hung, waiting   time.Time // since when its worker has said so
@@ -39,7 +40,7 @@ func (q *Queue) grant(now time.Time, j *job, w *worker, width int) {
 
 // grantShared leases a job to one worker, and its second part to another.
 func (q *Queue) grantShared(now time.Time, j *job, lead, helper *worker, width int) {
-	q.add(now, &lease{job: j, worker: lead, shared: true}, width)
+	q.add(now, &lease{job: j, worker: lead, shared: true, guestHelps: helper.guest()}, width)
 	q.add(now, &lease{job: j, worker: helper, lead: lead.id}, width)
 }
 

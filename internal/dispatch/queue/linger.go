@@ -19,7 +19,7 @@ const (
 	guestsHurry   = 20 * time.Millisecond
 )
 
-func (q *Queue) guestCount() int { return len(q.workers) - len(q.holders) }
+func (q *Queue) guestCount() int { return len(q.workers) - len(q.members) }
 
 func (q *Queue) linger(w *worker) time.Duration {
 	if !w.guest() {
@@ -71,11 +71,20 @@ func (q *Queue) Pause() time.Duration {
 // if a part takes about a second.
 func (q *Queue) overcommit(w *worker) int {
 	lingering := time.Duration(w.report.Slots) * q.linger(w) / time.Second
-	return overcommit + len(q.hosts)/nodesPerOvercommit + int(lingering)
+	return overcommit + len(q.hosts)/nodesPerOvercommit + int(lingering) + w.lent()
+}
+
+// lent is how many slots a worker's gate has dealt out twice, since its encodes left them unused.
+func (w *worker) lent() int {
+	running := 0
+	for _, slots := range w.report.Running {
+		running += slots
+	}
+	return max(0, running-w.report.Slots)
 }
 
 // hurriedGap is the least time between commits when a start waits.
 func (q *Queue) hurriedGap() time.Duration {
 	forGuests := min(guestsHurry, time.Duration(q.guestCount())*hurryPerGuest)
-	return min(turn, time.Duration(len(q.hosts))*hurryPerNode+forGuests)
+	return min(turn, time.Duration(len(q.hosts))*hurryPerNode+forGuests+time.Duration(q.shares-1)*hurryPerShare)
 }

@@ -29,16 +29,22 @@ const (
 
 // want is how badly a segment is needed. The zero value has lapsed.
 type want struct {
-	priority media.Priority
-	due      time.Time
-	until    time.Time // when it lapses; never, in the background
-	origin   member.ID
-	viewer   wire.ViewerID // of lookahead, if it has a ticket
-	by       time.Time     // if set, its viewer has nothing to watch, and must have it by then
-	urgency  urgency
-	buffered bool // its viewer holds enough to wait for a slower encode
-	spread   bool // it is made beside the segment before, on slots that would be idle
-	newcomer bool // its viewer can't be one who is watching
+	priority  media.Priority
+	due       time.Time
+	until     time.Time // when it lapses; never, in the background
+	origin    member.ID
+	viewer    wire.ViewerID // if it has a ticket
+	turn      time.Time     // of a request for video: the soonest that its viewer could play it. See allowance.go.
+	by        time.Time     // if set, its viewer has nothing to watch, and must have it by then
+	urgency   urgency
+	buffered  bool // its viewer holds enough to wait for a slower encode
+	spread    bool // it is made beside the segment before, on slots that would be idle
+	inLanes   bool // its client fetches many segments at once
+	extraLane bool // and has bookedLanes open already
+	seeks     bool // it is a start, but not its viewer's first
+	unproven  bool // its client may be a crawler
+	unbooked  bool // it is a start for which admission has no room
+	newcomer  bool // its viewer can't be one who is watching
 }
 
 func (w *want) tier() media.Priority { return wire.Tier(w.priority) }
@@ -63,6 +69,9 @@ func (w want) merge(now time.Time, other want) want {
 		w, other = other, w
 	}
 	w.urgency, w.newcomer = max(w.urgency, other.urgency), w.newcomer || other.newcomer
+	if !other.turn.IsZero() {
+		w.turn = minTime(w.turn, other.turn)
+	}
 	if other.until.After(w.until) {
 		w.until = other.until
 	}
@@ -76,7 +85,7 @@ type needs struct {
 	requested time.Time
 	// behind, if set, is when a player would reach the segment, which is one of many that it asked for at once.
 	behind time.Time
-	alone  bool // only one request has come, and it did not say that it starts playback
+	alone  bool // only one request has come, which had no ticket and did not say that it starts playback
 }
 
 func (n *needs) first(now time.Time) want {
@@ -86,7 +95,13 @@ func (n *needs) first(now time.Time) want {
 	case !n.request.live(now):
 		return n.background
 	case n.alone && !n.behind.IsZero():
-		return want{priority: media.Playback, due: n.behind, until: n.request.until, origin: n.request.origin}
+		w := n.request
+		w.priority, w.due, w.by, w.urgency, w.newcomer = media.Playback, n.behind, time.Time{}, notUrgent, false
+		return w
+	case n.request.waitsItsTurn(now) && n.ahead.live(now): // a CDN may hide another viewer behind this request
+		w := n.request
+		w.due = minTime(w.due, n.ahead.due)
+		return w
 	}
 	return n.request
 }
@@ -113,7 +128,11 @@ func (q *Queue) rank(now time.Time, j *job) {
 		q.probe = q.probe || len(q.proposed) == 0
 	}
 	q.recount(j)
-	if old.due.IsZero() && q.takeOver(now, j) {
+	isNew := old.due.IsZero()
+	if isNew && q.awaitExtensionClaim(j) {
+		return
+	}
+	if isNew && q.takeOver(now, j) {
 		return
 	}
 	q.enqueue(j)
@@ -131,7 +150,9 @@ func (q *Queue) rank(now time.Time, j *job) {
 
 // lineUp gives requests for three or more consecutive segments deadlines that are a segment's length apart, in
 // whatever order and at whichever origins they came. So a download that asks for a hundred segments at once ranks
-// like one viewer with a long buffer.
+// like one viewer with a long buffer. Without a ticket, its first requests show as a download's only once their
+// neighbours have come. Those that were known for lanes when they came keep their turns: each later request for an
+// earlier segment would put them off again.
 func (q *Queue) lineUp(now time.Time, j *job) {
 	awaited := func(of *job, step int) *job {
 		if j := q.jobs[of.key.At(of.key.Index+uint32(step))]; j != nil && j.request.live(now) {
@@ -141,7 +162,7 @@ func (q *Queue) lineUp(now time.Time, j *job) {
 	}
 	for steps := 0; j != nil; j, steps = awaited(j, 1), steps+1 {
 		was := j.want.due
-		if before := awaited(j, -1); before != nil && awaited(j, -2) != nil {
+		if before := awaited(j, -1); before != nil && awaited(j, -2) != nil && !j.request.inLanes {
 			j.behind = minTime(before.want.due.Add(media.SegmentLength), now.Add(speculative))
 		}
 		q.rank(now, j)

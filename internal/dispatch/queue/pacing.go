@@ -42,7 +42,7 @@ func (q *Queue) leaveToRun(now time.Time, a *inbox.Ask) bool {
 	if a.Record != nil || q.needsJob(a) {
 		return false
 	}
-	w, _ := q.classify(now, a)
+	w, _ := q.wantOf(now, a)
 	if a.Waited < longestWait { // or else an extension may have failed already
 		q.extend(now, inbox.Segment{Key: a.Key, Facts: a.Facts}, want{priority: media.Lookahead, origin: a.From, viewer: a.Viewer, due: w.due, buffered: w.buffered})
 	}
@@ -64,7 +64,7 @@ func (q *Queue) stepRun(now time.Time, a inbox.Ask) bool {
 		}
 		if a.Waited >= longestWait { // or its booking would lapse
 			a.Facts = awaited.facts()
-			q.admission.Watch(now, q.streamOf(&a, next))
+			q.admission.Watch(now, q.streamOf(&a, next, false))
 		}
 		if a.Again {
 			return true
@@ -75,13 +75,13 @@ func (q *Queue) stepRun(now time.Time, a inbox.Ask) bool {
 		return false
 	}
 	a.Facts = r.facts()
-	w, _ := q.classify(now, &a)
+	w, _ := q.wantOf(now, &a)
 	if w.urgency != notUrgent {
 		return false
 	}
 	q.runs.advance(r)
 	q.sendExtension(now, r, want{priority: media.Lookahead, origin: a.From, viewer: a.Viewer, due: w.due.Add(media.SegmentLength), buffered: w.buffered}, true)
-	q.admission.Watch(now, q.streamOf(&a, next))
+	q.admission.Watch(now, q.streamOf(&a, next, false))
 	return true
 }
 
@@ -92,6 +92,6 @@ func (q *Queue) mayRepeat(r *run) bool {
 	if r.terms.width == 0 || q.jobs[r.next] != nil || q.disks.Refusal != "" {
 		return false
 	}
-	inTrouble := len(q.troubles) > 0 && q.troubles[fileOf(r.plan, r.next)] != nil
+	inTrouble := len(q.troubles) > 0 && q.troubles[troubleKeyOf(r.plan, r.next)] != nil
 	return !inTrouble && r.worker.usable && q.extends(r.worker) && q.room(r.worker, media.Playback) > 0
 }

@@ -54,7 +54,7 @@ func (q *Queue) dueAfter(waited time.Duration) (due time.Duration, pressing bool
 // sureBuffer is how long an ask's viewer can be counted on to play without the segment.
 func sureBuffer(a *inbox.Ask) time.Duration {
 	if a.Viewer != 0 {
-		return a.Buffer
+		return scale(a.Buffer, 1/(1+a.Faster)) // a fast viewer's has been estimated through a change of pace
 	}
 	certain := max(0, a.Buffer-deepBuffer)
 	if a.Start != wire.Continues {

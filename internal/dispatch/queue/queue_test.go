@@ -116,7 +116,7 @@ func TestSuccessorAdoptsRunningWork(t *testing.T) {
 	r, running, saved := newRig(t, 3, 8), key("t", 3), key("t", 2)
 	r.books[saved] = ledger.Record{}
 	for _, k := range []media.Key{running, saved} {
-		r.held[2][k] = wire.Held{Key: k, Epoch: epoch - 1, Serial: 900, Terms: wire.Terms{Priority: media.Lookahead, Width: 1}}
+		r.held[2][k] = wire.Held{Key: k, Queue: epoch - 1, Serial: 900, Terms: wire.Terms{Priority: media.Lookahead, Width: 1}}
 	}
 	r.ask(1, wire.Ask{Key: key("other", 0)})
 	r.result(2, wire.Result{Claim: ledger.Claim{Key: running, Epoch: epoch - 1}})
@@ -125,7 +125,7 @@ func TestSuccessorAdoptsRunningWork(t *testing.T) {
 	require.Equal(t, 1, r.counts.Stale)
 	require.Zero(t, r.counts.Saved)
 	require.Equal(t, []member.ID{2}, r.holders(running))
-	require.EqualValues(t, epoch, r.held[2][running].Epoch)
+	require.EqualValues(t, epoch, r.held[2][running].Queue)
 	require.Empty(t, r.holders(saved))
 }
 
@@ -168,6 +168,23 @@ func TestRebuildsThatDifferInTwoTitlesBenchOnlyTheirWorker(t *testing.T) {
 		r.pass(100 * time.Millisecond)
 	}
 	require.Equal(t, []member.ID{bad}, r.benched())
+}
+
+func TestAPrunedSegmentIsTriedAgainUntilItHasItsHashOrFails(t *testing.T) {
+	for _, later := range []string{"right", "wrong"} {
+		r, k := newRig(t, 3, 8), key("t", 0)
+		r.books[k] = ledger.Record{Digest: media.Sum([]byte("right")), Facts: ledger.Facts{Pruned: true}}
+		r.ask(1, need(k))
+		r.finish(r.holders(k)[0], k, "wrong")
+		require.Empty(t, r.answers)
+		for tries := 0; len(r.answers) == 0; tries++ {
+			require.Less(t, tries, 4)
+			r.pass(100 * time.Millisecond)
+			r.finish(r.holders(k)[0], k, later)
+		}
+		require.Equal(t, later == "right", r.answers[0].Message.Record.Digest == media.Sum([]byte(later)))
+		require.Equal(t, later == "wrong", r.answers[0].Message.Failure != "")
+	}
 }
 
 func TestFullCluster(t *testing.T) {

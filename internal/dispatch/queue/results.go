@@ -10,6 +10,7 @@ import (
 	"github.com/wick-cluster/wick/internal/dispatch/wire"
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/media"
+	"github.com/wick-cluster/wick/internal/saved"
 )
 
 // A worker that has stored two copies of a segment sends a claim. The segment is saved only once the ledger has
@@ -22,6 +23,10 @@ type Batch struct {
 	Command ledger.Command
 	at      time.Time
 	pending [2][]pending // for each claim, and for each move
+
+	byMembers []saved.Claim // of either kind
+	told      int           // so many of those are late claims
+	state     batchState
 }
 
 // Keys lists the segments of the claims, and then those of the moves.
@@ -57,7 +62,7 @@ type pending struct {
 
 // result takes a worker's claim or failure.
 func (q *Queue) result(now time.Time, r *inbox.Result) {
-	if r.Claim.Epoch != q.epoch {
+	if r.GrantedBy() != q.authority.Lease {
 		q.effects.Counts.Stale++ // its lease is adopted at the next report, and then it claims again
 		return
 	}
@@ -108,7 +113,7 @@ func (q *Queue) claim(now time.Time, l *lease, r wire.Result) {
 		q.batch.pending[1] = append(q.batch.pending[1], p)
 	}
 	j.claimed = true
-	j.noteClaim(l, c)
+	q.noteClaim(c, l.worker.guest() || l.guestHelps)
 	if j.want.priority.Awaited() && j.want.due.Sub(now) < slack/2 {
 		q.hurry = true
 	}
@@ -116,6 +121,13 @@ func (q *Queue) claim(now time.Time, l *lease, r wire.Result) {
 
 // flush proposes the batch: at once if a viewer is waiting to watch, else when it has had time to fill.
 func (q *Queue) flush(now time.Time) {
+	if q.sendOldest() {
+		q.effects.Wake = time.Microsecond // there may be more
+		return
+	}
+	if q.mayGrow() {
+		return
+	}
 	if len(q.batch.pending[0])+len(q.batch.pending[1]) == 0 {
 		if q.probe && now.Sub(q.committed) >= 2*turn {
 			q.propose(now)
@@ -139,7 +151,8 @@ func (q *Queue) flush(now time.Time) {
 func (q *Queue) propose(now time.Time) {
 	batch := q.batch
 	batch.at = now
-	q.effects.Commit, q.proposed = &batch, append(q.proposed, &batch)
+	q.proposed = append(q.proposed, &batch)
+	q.sendOldest()
 	q.batch, q.hurry, q.probe, q.committed = Batch{}, false, false, now
 	expected := len(batch.Command.Claims) * 5 / 4
 	q.batch.Command.Claims, q.batch.pending[0] = make([]ledger.Claim, 0, expected), make([]pending, 0, expected)
@@ -148,13 +161,21 @@ func (q *Queue) propose(now time.Time) {
 // Committed takes the ledger's verdicts on a batch, or nil if its fate is unknown, and then its facts for the
 // batch's KeysOfJobs.
 func (q *Queue) Committed(now time.Time, b *Batch, result *ledger.Result, after []inbox.Segment) {
+	if result != nil && result.Refused == ledger.Unmet {
+		b.state = refused
+		return
+	}
 	q.proposed = slices.DeleteFunc(q.proposed, func(other *Batch) bool { return other == b })
+	q.forgetClaimsOf(b)
 	var verdicts [2][]ledger.Verdict
 	if result != nil {
 		verdicts = [2][]ledger.Verdict{result.Claims, result.Moves}
 	}
 	for kind, all := range b.pending {
 		for i, p := range all {
+			if p.job == nil {
+				p.job = q.endExtensionClaim(b.Command.Claims[i].Key)
+			}
 			if p.job == nil && i < len(verdicts[kind]) {
 				q.judgeExtension(now, p, verdicts[kind][i], &b.Command.Claims[i])
 			}
@@ -163,7 +184,11 @@ func (q *Queue) Committed(now time.Time, b *Batch, result *ledger.Result, after 
 			}
 			p.job.claimed = false
 			if i < len(verdicts[kind]) {
-				q.judge(now, p, verdicts[kind][i], after[kind*len(b.pending[0])+i].Record)
+				record := after[kind*len(b.pending[0])+i].Record
+				if record == nil && kind == 0 {
+					record = recordOf(&b.Command.Claims[i], verdicts[kind][i])
+				}
+				q.judge(now, p, verdicts[kind][i], record)
 			} else {
 				q.enqueue(p.job) // if it still has its lease, the worker claims again
 			}
@@ -178,6 +203,10 @@ func (q *Queue) judge(now time.Time, p pending, verdict ledger.Verdict, record *
 		q.effects.Counts.addSaved(j.key, j.began, p)
 	case verdict == ledger.Accepted:
 		q.effects.Counts.Rebuilt++
+	case verdict == ledger.Conflict && record == nil && j.leaseOn(p.worker) != nil: // it was pruned, and has only its hash
+		q.effects.Counts.Mismatches++
+		q.fail(now, j.leaseOn(p.worker), j.plan, wire.Failure{Reason: "a re-encode gave other bytes than those recorded"}, true)
+		return
 	case verdict == ledger.Conflict:
 		q.conflict(p.worker, j.key)
 	case verdict == ledger.Duplicate, verdict == ledger.Moved:
@@ -191,7 +220,7 @@ func (q *Queue) judge(now time.Time, p pending, verdict ledger.Verdict, record *
 		q.enqueue(j)
 		return
 	}
-	q.mended(j.file())
+	q.mended(j.troubleKey())
 	if verdict == ledger.Accepted {
 		q.blame(now, j, p.worker)
 	}
@@ -205,6 +234,7 @@ func (q *Queue) judge(now time.Time, p pending, verdict ledger.Verdict, record *
 func (q *Queue) settleSaved(now time.Time, p pending, record *ledger.Record) {
 	q.made.Put(now, p.job.key, &made{now, record})
 	p.timing.Commit = now.Sub(p.at)
+	q.noteFreedLane(now, p.job)
 	q.settle(p.job, wire.Answer{Record: *record, Timing: p.timing})
 }
 

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
+	"github.com/wick-cluster/wick/internal/dispatch/holders"
 	"github.com/wick-cluster/wick/internal/dispatch/inbox"
 	"github.com/wick-cluster/wick/internal/dispatch/queue"
 	"github.com/wick-cluster/wick/internal/dispatch/wire"
@@ -46,7 +47,7 @@ func (b books) Title(id media.TitleID) (*media.Title, bool, error) {
 
 func (b books) Record(key media.Key) (ledger.Record, bool, error) {
 	record, ok := b[key]
-	return record, ok, nil
+	return record, ok && !record.Facts.Pruned, nil
 }
 
 func (b books) Saved(first media.Key, count uint32) (saved []bool, _ error) {
@@ -75,8 +76,10 @@ func cost(p encode.Part) encode.Cost {
 // rig is a queue with workers that hold what they are granted and never finish by themselves.
 type rig struct {
 	testing.TB
+	moreBuilds []string
 	*queue.Queue
 	inbox      *inbox.Inbox
+	list       *holders.List
 	pulse      inbox.Pulse
 	now        time.Time
 	books      books
@@ -104,6 +107,7 @@ type rig struct {
 
 	handedBack int
 	oldRelease bool // the workers take no extensions
+	divided    bool // and they know of shares
 	extensions []queue.Addressed[wire.Extension]
 }
 
@@ -124,11 +128,14 @@ func newTerm(t testing.TB, nodes, slots int) *rig {
 		members = append(members, member.Member{ID: member.ID(id)})
 	}
 	r.SetMembers(members)
+	r.list = holders.New(r.now)
+	r.list.SetMembers(members, nil)
 	return r
 }
 
 // hear passes a message through the inbox to the queue.
 func (r *rig) hear(from member.ID, m wire.Uplink) {
+	r.list.Hear(r.now, from, &m)
 	r.inbox.Put(r.now, from, &m)
 	for more := true; more; {
 		round := r.inbox.Take(r.now)
@@ -148,10 +155,11 @@ func (r *rig) prewarm(p media.Priority, keys []media.Key) {
 }
 
 func (r *rig) report() {
+	defer func() { r.SetCensus(r.list.Count(r.now)) }()
 	defer r.reportGuests()
 	for id := member.ID(1); int(id) < len(r.held); id++ {
-		report := wire.Report{Slots: r.slots, Builds: []string{media.StandInBuild, filmBuild}, Fault: r.fault, Tight: r.tight, Holder: wire.Holder{Disk: r.disk}}
-		report.TakesExtensions = !r.oldRelease
+		report := wire.Report{Slots: r.slots, Builds: append([]string{media.StandInBuild, filmBuild}, r.moreBuilds...), Fault: r.fault, Tight: r.tight, Holder: wire.Holder{Disk: r.disk}}
+		report.TakesExtensions, report.FollowsShares = !r.oldRelease, r.divided
 		for _, held := range r.held[id] {
 			report.Held = append(report.Held, held)
 			if r.slowHost {
@@ -190,7 +198,7 @@ func (r *rig) step() {
 			r.widths = append(r.widths, g.Terms.Width)
 			if g.For == member.None {
 				r.grants = append(r.grants, queue.Addressed[wire.Grant]{To: o.To, Message: g})
-				r.heldBy(o.To)[g.Key] = wire.Held{Key: g.Key, Epoch: epoch, Serial: g.Serial, Terms: g.Terms}
+				r.heldBy(o.To)[g.Key] = wire.Held{Key: g.Key, Queue: epoch, Serial: g.Serial, Terms: g.Terms}
 			}
 		}
 	}
@@ -212,6 +220,10 @@ func (r *rig) step() {
 	if e.Commit != nil {
 		var result ledger.Result
 		for _, c := range e.Commit.Command.Claims {
+			if kept := r.books[c.Key]; kept.Facts.Pruned && kept.Digest != c.Digest {
+				result.Claims = append(result.Claims, ledger.Conflict)
+				continue
+			}
 			r.books[c.Key] = ledger.Record{Digest: c.Digest, Holders: []member.ID{1, 2}}
 			result.Claims = append(result.Claims, ledger.Accepted)
 		}

@@ -172,7 +172,8 @@ func (q *Queue) awaitsDecoder(now time.Time, j *job) bool {
 		return true
 	}
 	w := before.leases[0].worker
-	return q.encodeTime(j, w, q.widthAlone(now, j, w)) <= slowestRun
+	inTurn := max(1, j.parts/max(1, w.report.Slots)) // a worker of one slot makes the parts one after the other
+	return time.Duration(inTurn)*q.encodeTime(j, w, q.widthAlone(now, j, w)) <= slowestRun
 }
 
 // passDecoder wakes the jobs that have waited for one that is now encoded, or given up.

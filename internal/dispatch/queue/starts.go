@@ -41,76 +41,9 @@ type earner struct {
 
 func earnerOf(a *inbox.Ask) earner { return earner{a.Key.Title.Base(), a.Viewer != 0} }
 
-// classify says how badly a request needs its segment, and whether its viewer can be counted on to play on.
-func (q *Queue) classify(now time.Time, a *inbox.Ask) (w want, playsOn bool) {
-	w = want{priority: media.Playback, origin: a.From, due: a.At, until: now.Add(waitedFor)}
-	if a.Start == wire.Probes {
-		w.due = now.Add(speculative)
-		return w, false
-	}
-	if a.Key.Rendition.Kind() != media.Video {
-		// Audio and subtitles are far cheaper than the video that they go with, and must not wait for it.
-		w.due = now.Add(-soon)
-		if a.Start != wire.Continues {
-			w.priority, w.newcomer = media.Start, !a.Follows
-		}
-		return w, true
-	}
-	continues, patience := q.seemsToContinue(a)
-	came, admitted := q.firstRequest(now, a, continues)
-	if !admitted {
-		came = a.At
-	}
-	if continues && !admitted {
-		q.earned.Put(now, earnerOf(a), struct{}{})
-		return asPlayback(now, a, w, patience), true
-	}
-	return q.asStart(now, a, w, came, admitted), admitted || a.Viewer != 0
-}
-
-// seemsToContinue reports whether a request for video is from a viewer who is watching, and how long it can wait if so.
-func (q *Queue) seemsToContinue(a *inbox.Ask) (continues bool, patience time.Duration) {
-	continues, patience = a.Start == wire.Continues, q.patience(a)
-	if a.Start == wire.Unsure {
-		// It may be a seek that landed on a stream, so the guess is made only while it is harmless.
-		inRung, awaited := q.admission.Awaits(a.Key)
-		harmlessWait := slack
-		if a.Need == wire.Segment && !a.Follows { // its origin will refuse it if it is held up
-			harmlessWait = wire.SlightHoldUp
-		}
-		gatesHaveBacklog := q.large() && q.admission.Load.Saturated // which Wait does not count
-		continues = awaited && q.admission.Wait() < harmlessWait && !gatesHaveBacklog
-		if inRung {
-			patience = max(patience, slack)
-		}
-	}
-	return continues, patience
-}
-
-// asPlayback completes the want of a request whose viewer is watching.
-func asPlayback(now time.Time, a *inbox.Ask, w want, patience time.Duration) want {
-	w.due = w.due.Add(patience)
-	w.buffered = sureBuffer(a) >= oneSlotBuffer
-	if a.Plan.Track(a.Key.Rendition).Copied { // it takes no time, and a player that waits for it steps down to an encode
-		w.due = now.Add(-soon)
-	}
-	// A viewer who has paused seems to hold nothing, but does not hurry.
-	nearlyDry := a.Start == wire.Continues && a.Due < slack
-	hurries := a.Viewer == 0 || a.Eager
-	if nearlyDry && hurries {
-		w.urgency = mayBeUrgent
-	}
-	// A rebuild may be a seek's that landed on a stream, and that was promised in a second.
-	if a.Need == wire.Rebuild {
-		w.urgency = mayBeUrgent
-	}
-	return w
-}
-
 // asStart completes the want of a request whose viewer has had nothing to watch since it came.
 func (q *Queue) asStart(now time.Time, a *inbox.Ask, w want, came time.Time, admitted bool) want {
 	w.by, w.urgency = came.Add(wire.AnswerWithin), coldStart
-	w.newcomer = admitted || a.Start == wire.Starts || !a.Follows
 	goesFirst := a.Need != wire.Nothing
 	if goesFirst && !admitted {
 		goesFirst = q.payForStart(now, a, &w)
@@ -119,6 +52,7 @@ func (q *Queue) asStart(now time.Time, a *inbox.Ask, w want, came time.Time, adm
 		w.priority = media.Start
 		if a.Again && w.newcomer { // it was asked of another coordinator, or lost on its way, so less time is left than it seems
 			w.raiseUrgency()
+			w.due, w.by = w.due.Add(-wire.SlightHoldUp), w.by.Add(-wire.SlightHoldUp)
 		}
 	}
 	if a.Need == wire.Rebuild && w.priority == media.Start {
@@ -127,25 +61,12 @@ func (q *Queue) asStart(now time.Time, a *inbox.Ask, w want, came time.Time, adm
 	return w
 }
 
-// firstRequest reports whether an ask is the first of a viewer who was admitted just now, and when that viewer came.
-func (q *Queue) firstRequest(now time.Time, a *inbox.Ask, continues bool) (came time.Time, ok bool) {
-	warm := a.Need == wire.Nothing
-	switch {
-	case a.Viewer != 0:
-		return q.admission.Begins(now, a.Viewer, a.Key, warm)
-	case continues && a.Need != wire.Segment: // with an unsaved one, a new viewer may resume just behind another
-		return came, false
-	default:
-		return q.admission.Admitted(now, a.From, a.Key, a.Requests, continues, warm)
-	}
-}
-
 // payForStart reports whether a request that was not admitted may rank as a start, and takes its price from the allowance
 // if need be. It sets the want's urgency, and may put off its deadline.
 //
 // While the allowance is over two thirds full, a start gets extra slots and pays for them. The last third is kept
 // for requests that are surely starts. Others may only have moved to a new origin, as thousands do when nodes are
-// lost. A viewer with a ticket may overdraw the allowance, so a crawler that has used it up delays no seek.
+// lost. A ticket has paid for its seek already (allowance.go), so a crawler that has used this up delays none.
 func (q *Queue) payForStart(now time.Time, a *inbox.Ask, w *want) bool {
 	if j := q.jobs[a.Key]; j != nil && j.want.live(now) && j.want.priority == media.Start { // it is paid for
 		w.urgency = j.want.urgency
@@ -158,11 +79,12 @@ func (q *Queue) payForStart(now time.Time, a *inbox.Ask, w *want) bool {
 	price := q.segmentPrice(a.Key, a.Facts)
 	w.urgency = mayBeUrgent
 	allowed := q.allowed(now)
+	jumps := a.Need == wire.Segment && now.Sub(q.born) > wire.LongestRest // a new coordinator may take any viewer for a start
 	switch left := allowed - q.spent; {
 	case q.spare() > 0:
 	case left > allowed*2/3:
 		q.spent += media.MaxWidth * price
-	case left > allowed/3, left > 0 && w.newcomer, left > -allowed && w.newcomer && a.Viewer != 0:
+	case left > allowed/3, left > 0 && w.newcomer, a.Viewer != 0 && w.newcomer, a.Viewer != 0 && jumps:
 		q.spent, w.urgency = q.spent+price, notUrgent
 	case w.newcomer && a.Viewer == 0:
 		w.due = w.due.Add(q.crawlerDelay())
@@ -192,7 +114,7 @@ func (q *Queue) spare() int {
 func (q *Queue) allowed(now time.Time) time.Duration {
 	slots := q.present
 	if now.Sub(q.born) < suspectAfter {
-		unheard := max(0, len(q.hosts)/2+1-len(q.workers))
+		unheard := max(0, q.ownMembers/2+1-len(q.workers))
 		slots += min(unheard*guessedSlots, smallCluster)
 	}
 	return allowedBurst * time.Duration(slots)
@@ -220,6 +142,8 @@ func (q *Queue) arrive(now time.Time, a inbox.Arrival) {
 
 // admit passes on admission's verdicts.
 func (q *Queue) admit(now time.Time) {
+	q.admission.Load.LogIsFull = q.logIsFull(now)
+	q.admission.Load.Running = scale(q.encoding, float64(q.slots)/float64(max(1, q.slots, q.load[media.Start])))
 	q.admission.Load.Idle = q.slots - q.load[media.Start]
 	if len(q.waiting[media.Start]) > 0 {
 		q.admission.Load.Idle = 0
@@ -238,16 +162,18 @@ func (q *Queue) admit(now time.Time) {
 // steer answers a player that asks which rungs it may use.
 func (q *Queue) steer(now time.Time, p inbox.Poll) {
 	answers := q.answers(p.From)
-	answers.Caps = append(answers.Caps, q.admission.Steer(now, p.Cap))
+	next := q.admission.Steer(now, p.Cap)
+	next.Throughput = q.throughputOf(now, p.Viewer)
+	answers.Caps = append(answers.Caps, next)
 }
 
 // reviewAdmission tells admission how the slots stand, and has it judge afresh what new viewers may have.
 func (q *Queue) reviewAdmission(now time.Time) {
 	load := &q.admission.Load
 	asked := q.load[media.Start] + q.load[media.Playback] + q.queued[media.Start] + q.queued[media.Playback] + q.queued[media.Lookahead]
-	load.Saturated = asked > q.slots*5/4
+	load.Saturated = asked-q.optional > q.slots*5/4
 	load.LargestHost, load.WidestNode, load.Absent = 0, 0, 0
-	if unheard := len(q.hosts) - len(q.workers); unheard > 0 && now.Sub(q.born) < briefAbsence {
+	if unheard := q.ownMembers - len(q.workers); unheard > 0 && now.Sub(q.born) < briefAbsence {
 		load.Absent = load.Slots * float64(unheard) / float64(len(q.workers))
 	}
 	byHost := map[string]float64{}

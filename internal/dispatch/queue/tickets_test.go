@@ -147,19 +147,28 @@ func TestAReloadKeepsItsLadderThoughItReachesANewCoordinatorFirst(t *testing.T) 
 	r.demand(2, &wire.Demand{Playing: []wire.ViewerID{7}})
 	r.pass(time.Second)
 	require.Len(t, r.verdicts, 1)
-	known.Bug(t, "lost its ladder", func(t require.TestingT) {
-		require.Equal(t, media.Tiers, r.verdicts[0].Rungs, "lost its ladder")
-	})
+	require.Equal(t, media.Tiers, r.verdicts[0].Rungs)
 }
 
-// Only the node that died had served the viewer. A fix needs proof of that in the arrival.
+// Only the node that died had served the viewer.
 func TestAViewerOfADeadCoordinatorKeepsItsLadderOnAReload(t *testing.T) {
 	r := newlyElected(t)
 	r.pass(time.Second)
 	require.Len(t, r.verdicts, 1)
-	known.Bug(t, "lost its ladder", func(t require.TestingT) {
-		require.Equal(t, media.Tiers, r.verdicts[0].Rungs, "lost its ladder")
-	})
+	require.Equal(t, media.Tiers, r.verdicts[0].Rungs)
+}
+
+func TestANewCoordinatorTakesAnyTicketsWordOnlyUntilItHasHeardItsViewers(t *testing.T) {
+	r := newlyElected(t)
+	r.pass(10 * time.Second)
+	for i := range 40 {
+		r.ask(1, wire.Ask{Key: key(fmt.Sprint("t", i), 5), Need: wire.Segment, Start: wire.Continues, Ahead: 1})
+	}
+	r.pass(time.Second)
+	r.demand(1, &wire.Demand{Arrivals: []wire.Arrival{{Title: "a", Number: 2, Unsaved: wire.Unsaved{1, 1, 1, 1}, Viewer: 8, Had: media.Tiers}}})
+	r.pass(time.Second)
+	require.Len(t, r.verdicts, 2)
+	require.Zero(t, r.verdicts[1].Rungs)
 }
 
 // crawlOpenings takes a ticket for 25 titles a second, and fetches the saved first segment of each.

@@ -3,27 +3,15 @@ package queue
 import (
 	"time"
 
-	"github.com/wick-cluster/wick/internal/cluster/member"
+	"github.com/wick-cluster/wick/internal/dispatch/inbox"
 	"github.com/wick-cluster/wick/internal/dispatch/wire"
-	"github.com/wick-cluster/wick/internal/saved"
 )
 
-// A commit can take seconds when a bare majority has a slow node. Meanwhile the segment is on two disks
-// already, so an origin that waits is told where, and may give it to a viewer who is watching.
-
-// noteClaim keeps a claim that is about to be committed, if a member made all of its bytes.
-func (j *job) noteClaim(l *lease, c saved.Claim) {
-	j.unrecorded = nil
-	if !l.worker.guest() && !l.shared {
-		j.unrecorded = &c
-	}
-}
-
-// tellUnrecorded adds that claim to the answer to a restated ask.
-func (q *Queue) tellUnrecorded(origin member.ID, j *job) {
-	if j.claimed && j.unrecorded != nil {
-		answers := q.answers(origin)
-		answers.Unrecorded = append(answers.Unrecorded, *j.unrecorded)
+// vouchOnFullDisks tells an origin that a ticket plays on. If the ticket is new and has changed nodes, nothing else does.
+func (q *Queue) vouchOnFullDisks(a *inbox.Ask) {
+	if q.disks.Refusal != "" && a.Viewer != 0 && a.Start == wire.Continues {
+		answers := q.answers(a.From)
+		answers.PlayOn = append(answers.PlayOn, wire.Continuation{Viewer: a.Viewer, Key: a.Key})
 	}
 }
 

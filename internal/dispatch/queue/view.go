@@ -13,31 +13,28 @@ import (
 
 // View is what every node should know.
 func (q *Queue) View(now time.Time) wire.View {
-	v := wire.View{Coordinator: q.self, Epoch: q.epoch, Leases: q.leases, Room: q.disks, Unreadable: q.unreadableTitles(now)}
-	for _, h := range q.holders {
-		if h.up(now) {
-			v.Up.Add(h.id)
-			v.UnderReplicated += h.UnderReplicated
-		}
-	}
+	v := wire.View{Coordinator: q.self, Epoch: q.authority.Epoch, Leases: q.leases, Room: q.disks, Unreadable: q.unreadableTitles(now)}
+	v.Up, v.UnderReplicated = q.census.Up, q.census.UnderReplicated
 	v.Fleet, v.Large = q.fleet(now), q.large()
 	q.admission.Describe(&v)
 	return v
 }
 
 // Informed reports whether every live node has had time to report, so that View can be believed.
-func (q *Queue) Informed(now time.Time) bool {
-	allHeard := len(q.holders) >= len(q.hosts) && q.guestsBack(now)
+func (q *Queue) Informed(now time.Time) bool { return q.census.Complete && q.workersHeard(now) }
+
+func (q *Queue) workersHeard(now time.Time) bool {
+	allHeard := len(q.members) >= q.ownMembers && q.guestsBack(now)
 	return allHeard || now.Sub(q.born) >= suspectAfter
 }
 
 // Overview describes the members that have reported in this epoch, the queue, and what has failed.
 func (q *Queue) Overview(now time.Time) wire.Overview {
-	o := wire.Overview{View: q.View(now), Need: q.admission.Need(), Given: q.admission.Given(now)}
+	o := wire.Overview{View: q.View(now), Need: q.admission.Need(), Given: q.admission.Given(now), TooCostly: q.admission.TooCostly(now)}
 	o.Workers = q.summarizeGuests(now)
-	for _, h := range q.holders {
-		node := q.byID[h.id].state(now)
-		if node.Up && q.disks.Degraded.Has(h.id) {
+	for _, w := range q.members {
+		node := w.state(now)
+		if node.Up && q.disks.Degraded.Has(w.id) {
 			node.Notice = cmp.Or(node.Notice, "it keeps answering late, so viewers and copies go elsewhere: check its network, CPU and disk")
 		}
 		o.Nodes = append(o.Nodes, node)
@@ -46,12 +43,12 @@ func (q *Queue) Overview(now time.Time) wire.Overview {
 	for priority, count := range q.queued {
 		o.Queued[wire.ClassOf(media.Priority(priority))] += count
 	}
-	o.Failures, o.Builds = q.failures(now), q.liveBuilds(now)
+	o.Failures, o.Builds = q.failures(now), q.LiveBuilds(now)
 	return o
 }
 
-// liveBuilds lists the encoders that some node that is up has.
-func (q *Queue) liveBuilds(now time.Time) []string {
+// LiveBuilds lists the encoders that some node that is up has.
+func (q *Queue) LiveBuilds(now time.Time) []string {
 	var builds, previous []string
 	for _, w := range q.workers {
 		if w.up(now) && !slices.Equal(w.report.Builds, previous) { // thousands of workers may be alike
@@ -75,19 +72,19 @@ func (w *worker) state(now time.Time) wire.NodeState {
 
 // failures lists the segments that were given up on, and one for each other title that is in trouble.
 func (q *Queue) failures(now time.Time) (all []wire.FailedSegment) {
-	listed := map[media.TitleID]bool{}
-	list := func(file media.TitleID, key media.Key, reason string, retryIn time.Duration, mayPass bool) {
-		listed[file] = true
+	listed := map[troubleKey]bool{}
+	list := func(id troubleKey, key media.Key, reason string, retryIn time.Duration, mayPass bool) {
+		listed[id] = true
 		all = append(all, wire.FailedSegment{Key: key, Reason: reason, RetryIn: max(0, retryIn), MayPass: mayPass})
 	}
-	for _, h := range q.holders { // a guest's wait may be for want of a route of its own
-		for _, l := range q.byID[h.id].leases {
-			if !l.waiting.IsZero() && now.Sub(l.waiting) >= sourcePatience && !listed[l.job.file()] {
-				list(l.job.file(), l.job.key, "its source does not answer", 0, true)
+	for _, w := range q.members { // a guest's wait may be for want of a route of its own
+		for _, l := range w.leases {
+			if !l.waiting.IsZero() && now.Sub(l.waiting) >= sourcePatience && !listed[l.job.troubleKey()] {
+				list(l.job.troubleKey(), l.job.key, "its source does not answer", 0, true)
 			}
 		}
 	}
-	for _, id := range slices.Sorted(maps.Keys(q.troubles)) {
+	for _, id := range slices.SortedFunc(maps.Keys(q.troubles), troubleKey.compare) {
 		t := q.troubles[id]
 		for _, key := range slices.SortedFunc(maps.Keys(t.failed), media.Key.Compare) {
 			if f := t.failed[key]; now.Before(f.until) {

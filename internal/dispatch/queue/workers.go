@@ -18,9 +18,8 @@ type worker struct {
 	present    int      // and of those that are present
 	offers     []string // the builds that it is counted for
 	id         member.ID
-	index      int     // among the queue's workers
-	forgotten  bool    // and its index is another's
-	holder     *holder // nil for a guest
+	index      int  // among the queue's workers
+	forgotten  bool // and its index is another's
 	report     wire.Report
 	heard      time.Time
 	leases     []*lease
@@ -113,26 +112,34 @@ func (q *Queue) reopen(w *worker) {
 	}
 }
 
-// report renews a worker's leases, adopts those of earlier epochs, and repeats orders that were lost.
+// report renews a worker's leases, adopts those of other queues, and repeats orders that were lost.
 func (q *Queue) report(now time.Time, r *inbox.Report) {
 	w := q.byID[r.From]
 	if w == nil {
 		w = &worker{id: r.From, index: len(q.workers), factor: 1}
 		q.byID[r.From], q.workers = w, append(q.workers, w)
+		if !w.guest() {
+			q.members = append(q.members, w)
+		}
 		if w.id == q.predecessor {
 			w.falteredAt = now
 		}
 	}
+	builds := r.Builds
+	if r.SameBuilds {
+		builds = w.report.Builds
+	}
 	w.report, w.heard = *r.Report, r.At
+	w.report.Builds = builds
 	w.report.Held, w.report.Stuck, w.report.Hung, w.report.Waiting, w.report.AwaitingHost = nil, nil, nil, nil, nil
+	if !r.FollowsShares && !q.authority.IsFirst() { // its claims would name an epoch, and never this queue
+		w.report.Fault = TooOldForShares
+	}
 	if r.Sparse { // so that its silence counts from later
 		w.heard = w.heard.Add(wire.ReportEvery)
 	}
 	if r.Presence == wire.Gone {
 		w.heard = time.Time{}
-	}
-	if !w.guest() {
-		q.heartbeat(w, r)
 	}
 	q.hearWrongBytes(w)
 	q.hearRuns(now, w, r.Report)
@@ -144,7 +151,7 @@ func (q *Queue) report(now time.Time, r *inbox.Report) {
 	for _, held := range r.Held {
 		if l := w.lease(held.Key); l == nil {
 			q.adopt(now, w, held, r.Inherited[held.Key])
-		} else if held.Epoch == q.epoch && held.Serial >= l.serial {
+		} else if held.Queue == q.authority.Lease && held.Serial >= l.serial {
 			l.acked = true
 			if l.timed {
 				l.timed, w.lag = false, w.lag+(min(r.At.Sub(l.termed), ackWithin)-w.lag)/2
@@ -193,8 +200,8 @@ func (q *Queue) progress(now time.Time, l *lease, r *wire.Report) {
 // adopt grants a worker what it already runs, or releases it if it is of no use.
 func (q *Queue) adopt(now time.Time, w *worker, held wire.Held, facts inbox.Facts) {
 	j := q.jobs[held.Key]
-	// A lease of this epoch that the queue has forgotten was released, expired or moved.
-	useful := held.Epoch < q.epoch && w.fault(now) == ""
+	// A lease of its own that the queue has forgotten was released, expired or moved.
+	useful := held.Queue != q.authority.Lease && w.fault(now) == ""
 	if useful && j == nil {
 		j = q.wish(now, inbox.Segment{Key: held.Key, Facts: facts},
 			want{priority: held.Terms.Priority, due: now.Add(held.Terms.Due), until: now.Add(soon)})
@@ -219,4 +226,4 @@ func (w *worker) lease(key media.Key) *lease {
 	return nil
 }
 
-func (w *worker) builds(j *job) bool { return slices.Contains(w.report.Builds, j.plan.Build) }
+func (w *worker) builds(j *job) bool { return slices.Contains(w.report.Builds, j.build()) }

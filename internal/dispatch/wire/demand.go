@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
+	"github.com/wick-cluster/wick/internal/cluster/share"
 	"github.com/wick-cluster/wick/internal/media"
 	"github.com/wick-cluster/wick/internal/saved"
 )
@@ -14,6 +15,12 @@ const DemandEvery = 250 * time.Millisecond
 // AnswerWithin is the one deadline of a request. It leaves half a second of the promised 3 s for playlists
 // and the reply. The queue aims to have every segment saved by then, and an origin refuses nothing sooner.
 const AnswerWithin = 2500 * time.Millisecond
+
+// LateCommit is how long a commit may take before viewers do without. It outlasts most elections.
+const LateCommit = time.Second
+
+// StartsOutlast is how long after the last commit a start may still be given copies that are not recorded.
+const StartsOutlast = 10 * time.Second
 
 // MaxLookahead is how many of the following segments an Ask describes.
 const MaxLookahead = 8
@@ -48,6 +55,13 @@ type RefusedStart struct {
 	Key    media.Key
 }
 
+// Continuation is a request of a viewer who is known to be playing.
+type Continuation struct {
+	_      struct{} `cbor:",toarray"`
+	Viewer ViewerID
+	Key    media.Key
+}
+
 // MaxRefusedStarts bounds those of one message. They are few, since admission lets nobody in at such a time.
 const MaxRefusedStarts = 256
 
@@ -59,6 +73,11 @@ type Cap struct {
 	Viewer ViewerID        `cbor:"1,keyasint"`
 	Capped bool            `cbor:"2,keyasint,omitempty"` // or else it may use any
 	Top    media.Rendition `cbor:"3,keyasint,omitempty"`
+	// Throughput, if set in an answer, is the bits a second that the viewer's line has just carried.
+	Throughput int `cbor:"4,keyasint,omitempty"`
+	// In a poll, these are the height below which the viewer is steered only to avoid a stall, and its rank.
+	Floor       int  `cbor:"40,keyasint,omitempty"`
+	LowPriority bool `cbor:"41,keyasint,omitempty"`
 }
 
 // ViewerID names a viewer who has a ticket. It is 0 for any other.
@@ -80,6 +99,9 @@ type Request struct {
 	WatchesLog bool          `cbor:"11,keyasint,omitempty"`
 	Waited     time.Duration `cbor:"12,keyasint,omitempty"`
 }
+
+// LongestRest is how long a viewer that asks for nothing is still taken to play what it has fetched.
+const LongestRest = time.Minute
 
 // Horizon is how many segments ahead of a viewer an origin looks for work to come.
 const Horizon = 64
@@ -114,6 +136,10 @@ type Arrival struct {
 	HasSource bool `cbor:"20,keyasint,omitempty"`
 	// Playing says that an origin has lately had a request for a segment with the ticket that the viewer returns with.
 	Playing bool `cbor:"21,keyasint,omitempty"`
+	// LeastRungs, unless it is 0, refuses the viewer rather than give it fewer tiers, or the lite rung.
+	LeastRungs int `cbor:"40,keyasint,omitempty"`
+	// LowPriority has the viewer give up quality and admission before others.
+	LowPriority bool `cbor:"41,keyasint,omitempty"`
 }
 
 // UnsavedMemory is about how long a coordinator remembers a segment that a viewer got unsaved. For so long, a new one may
@@ -130,8 +156,9 @@ type Verdict struct {
 	Refusal Refusal `cbor:"3,keyasint,omitempty"`
 	// Lite, with Rungs at 1, gives the viewer media.LastResort in place of that tier.
 	Lite bool `cbor:"9,keyasint,omitempty"`
-	// Delayed is the origin's own note that the viewer waited for room on the disks, or for a coordinator.
-	Delayed bool `cbor:"-"`
+	// Delayed says that the viewer has lost time which its start may lack: it waited for room on the disks, for a
+	// coordinator, or in the line of one that lags.
+	Delayed bool `cbor:"10,keyasint,omitempty"`
 }
 
 // Refusal is why a viewer was not admitted.
@@ -144,6 +171,7 @@ const (
 	NoRoom // on disks
 	NoSource
 	NoVerdict // an origin's own, when no coordinator answered
+	LogIsFull // only a deputy says so
 )
 
 // Need is what a request needs from the coordinator.
@@ -214,13 +242,21 @@ type Answers struct {
 	// Follow lists the restated segments to which a viewer may be playing on: the one before is saved by now, or is
 	// waited for. A player may ask for several at once, each at another origin.
 	Follow []media.Key `cbor:"7,keyasint,omitempty"`
-	Caps   []Cap       `cbor:"10,keyasint,omitempty"`
-	// Unrecorded lists the restated segments that members have made and stored in this epoch, and that wait for their commit.
+	// PlayOn lists the restated requests that continue what their tickets have fetched, while the disks are full.
+	PlayOn []Continuation `cbor:"54,keyasint,omitempty"`
+	Caps   []Cap          `cbor:"10,keyasint,omitempty"`
+	// Unrecorded lists the awaited segments that members have made and stored in this epoch, and that wait for their commit.
 	Unrecorded []saved.Claim `cbor:"50,keyasint,omitempty"`
 	// Followed is like Confirmed, but also counts a majority that answers and can't write.
 	Followed time.Duration `cbor:"51,keyasint,omitempty"`
+	// Running is a time, on the same clock, after which the queue ran under a coordinator that had reason to think that
+	// a majority is up, though it may not answer. The last release neither sends it nor reads it.
+	Running time.Duration `cbor:"53,keyasint,omitempty"`
 	// Refused lists the starts that any origin has just refused.
 	Refused []RefusedStart `cbor:"52,keyasint,omitempty"`
+	// Share and Queue complete the sender's Authority.
+	Share share.Number `cbor:"60,keyasint,omitempty"`
+	Queue share.Lease  `cbor:"61,keyasint,omitempty"`
 }
 
 // SlightHoldUp is the time that a start can lose, and still be counted on to come in time.

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
+	"github.com/wick-cluster/wick/internal/cluster/share"
 	"github.com/wick-cluster/wick/internal/media"
 	"github.com/wick-cluster/wick/internal/saved"
 	"github.com/wick-cluster/wick/internal/storage/room"
@@ -12,10 +13,10 @@ import (
 // ReportEvery is how often a worker reports, which renews all its leases.
 const ReportEvery = 200 * time.Millisecond
 
-// Serial orders the grants of one epoch.
+// Serial orders the grants of one queue.
 type Serial uint64
 
-// Orders go from the coordinator to a worker. Orders of a new epoch, even empty, call for a report.
+// Orders go from a queue to a worker. Orders of a new queue, even empty, call for a report.
 type Orders struct {
 	Epoch    member.Epoch `cbor:"1,keyasint"`
 	Grants   []Grant      `cbor:"2,keyasint,omitempty"`
@@ -23,10 +24,15 @@ type Orders struct {
 	// Linger, if set, asks the worker to spare a coordinator that has many. A result that is no start's may wait this
 	// long to share a packet, and reports may be brief.
 	Linger time.Duration `cbor:"20,keyasint,omitempty"`
+	// KeepsBuilds lets a brief report leave out its builds. A queue of version 9 would take such a worker to have none.
+	KeepsBuilds bool `cbor:"21,keyasint,omitempty"`
 	// Extensions go only to a worker that takes them. They are obeyed between the releases and the grants.
 	Extensions []Extension `cbor:"4,keyasint,omitempty"`
 	// AdoptsRuns grants anew all that a report's Runs listed.
 	AdoptsRuns bool `cbor:"5,keyasint,omitempty"`
+	// Share and Queue complete the sender's Authority.
+	Share share.Number `cbor:"60,keyasint,omitempty"`
+	Queue share.Lease  `cbor:"61,keyasint,omitempty"`
 }
 
 // Grant gives a worker a lease, or changes the terms of one that it holds.
@@ -65,15 +71,20 @@ type Report struct {
 	Tight   bool     `cbor:"7,keyasint,omitempty"` // its disk is too full for prewarm
 	// Brief says that Held lists only the leases that were granted since the last report.
 	Brief bool `cbor:"40,keyasint,omitempty"`
+	// SameBuilds stands for the Builds of the last report that was not brief.
+	SameBuilds bool `cbor:"70,keyasint,omitempty"`
 	// TakesExtensions is set from version 6 on. Extended is the slots that they ask for.
 	TakesExtensions bool  `cbor:"41,keyasint,omitempty"`
 	Extended        int   `cbor:"42,keyasint,omitempty"`
 	Runs            []Run `cbor:"43,keyasint,omitempty"`
 	// Sparse says that the next report comes one ReportEvery later than usual, since Orders.Linger is that long.
 	Sparse bool `cbor:"44,keyasint,omitempty"`
+	// FollowsShares is set from version 10 on. A cluster's version does not wait for workers that are no members.
+	FollowsShares bool `cbor:"61,keyasint,omitempty"`
 	// Erred says how the node was found to make wrong bytes, if it was.
 	Erred string `cbor:"30,keyasint,omitempty"`
-	// Only a worker that is no member sends Host, the name of its machine, and Presence.
+	// Only a worker that is no member sends Host, the name of its machine, Zone and Presence.
+	Zone     string   `cbor:"33,keyasint,omitempty"`
 	Host     string   `cbor:"31,keyasint,omitempty"`
 	Presence Presence `cbor:"32,keyasint,omitempty"`
 	// A member's heartbeat as a holder travels with its report.
@@ -102,13 +113,15 @@ type Holder struct {
 	// UnderReplicated is this node's share of the segments that lack a live copy.
 	UnderReplicated int       `cbor:"8,keyasint,omitempty"`
 	Disk            room.Disk `cbor:"9,keyasint,omitzero"`
+	// Unfit says that the node should be no deputy, since it is starting, stopping or being emptied.
+	Unfit bool `cbor:"60,keyasint,omitempty"`
 }
 
 // Held is a lease as its worker knows it.
 type Held struct {
 	_      struct{} `cbor:",toarray"`
 	Key    media.Key
-	Epoch  member.Epoch
+	Queue  share.Lease // that granted it
 	Serial Serial
 	Terms  Terms
 }
@@ -127,6 +140,8 @@ type Result struct {
 	Extended bool          `cbor:"6,keyasint,omitempty"`
 	Price    time.Duration `cbor:"7,keyasint,omitempty"`
 	Again    bool          `cbor:"8,keyasint,omitempty"`
+	// Queue is read by GrantedBy.
+	Queue share.Lease `cbor:"60,keyasint,omitempty"`
 }
 
 // Failure says why a lease gave no segment.

@@ -23,6 +23,8 @@ type View struct {
 	Room   room.Outlook  `cbor:"9,keyasint"`
 	// BitrateCap is set while slots are too short for everybody to get the whole ladder.
 	BitrateCap *BitrateCap `cbor:"10,keyasint,omitempty"`
+	// Advises says that the coordinator answers steering polls with a Throughput, though it may cap nobody.
+	Advises bool `cbor:"13,keyasint,omitempty"`
 	// Booked is the reference slots that the admitted viewers need.
 	Booked float64 `cbor:"11,keyasint,omitempty"`
 	// Unbooked is each origin's share of the slot time in one segment's length that is left for new viewers.
@@ -33,6 +35,8 @@ type View struct {
 	// Unreadable lists titles whose sources keep viewers waiting.
 	Unreadable []media.TitleID `cbor:"20,keyasint,omitempty"`
 	Fleet      Fleet           `cbor:"30,keyasint,omitzero"`
+	// Briefed is the Serial of the Briefing from which a deputy has what concerns the whole cluster.
+	Briefed uint64 `cbor:"60,keyasint,omitempty"`
 }
 
 // Fleet is what the cluster has to encode with, and what it should have.
@@ -61,12 +65,21 @@ type Overview struct {
 	Failures []FailedSegment
 	// Given counts the viewers of about the last minute by the rungs that they got, from the refused with none.
 	Given [media.Tiers + 1]float64
+	// TooCostly counts those of them whose ladders were short though the slots were idle.
+	TooCostly float64 `cbor:",omitempty"`
 	// Carries is nil until the coordinator has read a sample of the catalogue.
 	Carries *Audience `cbor:",omitempty"`
+	// Prepared is empty unless viewers are offered prepared ladders.
+	Prepared map[media.Form]Saving `cbor:",omitempty"`
 	// Builds lists the encoders that live members and workers have. An empty list proves nothing: the nodes may
 	// still be testing theirs, and an older coordinator sends none.
 	Builds []string `cbor:",omitempty"`
+	// Shares is empty while there is only one.
+	Shares []ShareState `cbor:",omitempty"`
 }
+
+// Saving is the share of viewers who are offered a prepared form, and that of all video's bits which its devices are spared.
+type Saving struct{ Viewers, Bits float64 }
 
 // Audience is how many viewers the slots could carry at once, with what is saved now.
 type Audience struct{ WholeLadder, NoneRefused int }
@@ -114,4 +127,6 @@ const (
 	OverviewPath = "/v1/coordinator/overview" // nothing in, Overview out
 	WorkersPath  = "/v5/coordinator/workers"  // nothing in, []NodeState out
 	JobsPath     = "/v1/coordinator/jobs"     // a title's id in, []JobState out
+	// SharePrefix, put before one of those, asks a deputy about its own share.
+	SharePrefix = "/v10/share"
 )

@@ -5,9 +5,14 @@
 //	coordinator to worker   Orders           grants and releases of leases
 //	worker to coordinator   Report, Result   the leases that it holds, and how each ended
 //
+// In a cluster of several shares, a deputy takes the coordinator's place in each of those, and there are two more:
+//
+//	deputy to coordinator   Load             its share's slots, and how many it wants
+//	coordinator to deputy   Briefing         the members, the majority, and the sums of all shares
+//
 // Any of them may be lost, late or repeated. Workers and origins therefore keep restating all that they hold or
-// want, and every message is safe to handle twice. The coordinator's messages carry its epoch, so that a deposed
-// one can be ignored.
+// want, and every message is safe to handle twice. The coordinator's messages carry its epoch, and a deputy's its
+// lease too, so that a deposed one can be ignored.
 package wire
 
 import (
@@ -16,6 +21,7 @@ import (
 
 	"github.com/fxamacker/cbor/v2"
 
+	"github.com/wick-cluster/wick/internal/cluster/share"
 	"github.com/wick-cluster/wick/internal/codec"
 )
 
@@ -39,9 +45,15 @@ func Decode(data []byte, msg any) error {
 	return codec.Unmarshal(data[1:], msg)
 }
 
-// Uplink is a message to the coordinator.
+// Uplink is a message to a share's queue, or to the coordinator as such.
 type Uplink struct {
-	Report  *Report  `cbor:"1,keyasint,omitempty"`
-	Results []Result `cbor:"2,keyasint,omitempty"`
-	Demand  *Demand  `cbor:"3,keyasint,omitempty"`
+	Report  *Report      `cbor:"1,keyasint,omitempty"`
+	Results []Result     `cbor:"2,keyasint,omitempty"`
+	Demand  *Demand      `cbor:"3,keyasint,omitempty"`
+	Share   share.Number `cbor:"4,keyasint,omitempty"` // which those are for
+
+	// Holder is the heartbeat of a member whose reports go to another node than the coordinator.
+	Holder   *Holder   `cbor:"5,keyasint,omitempty"`
+	Load     *Load     `cbor:"6,keyasint,omitempty"`
+	Briefing *Briefing `cbor:"7,keyasint,omitempty"`
 }

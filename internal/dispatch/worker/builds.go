@@ -3,6 +3,7 @@ package worker
 import (
 	"context"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/wick-cluster/wick/internal/media"
@@ -58,7 +59,7 @@ func (l *workload) add(plan *media.Plan) {
 }
 
 func (b builds) nextTestAfter(l workload) time.Duration {
-	hasRealEncoder := slices.ContainsFunc(b.names, func(name string) bool { return name != media.StandInBuild })
+	hasRealEncoder := slices.ContainsFunc(b.names, func(name string) bool { return !strings.HasPrefix(name, media.StandInBuild) })
 	onlyStandIns := l.standIn && !l.realVideo
 	switch {
 	case len(b.names) == 0:

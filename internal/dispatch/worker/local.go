@@ -45,7 +45,7 @@ func (w *Worker) MakeLocally(ctx context.Context, plan *media.Plan, key media.Ke
 // beginLocal reports whether this node can make a segment. If so, made gets the bytes, unless ctx ends first.
 func (w *Worker) beginLocal(ctx context.Context, plan *media.Plan, key media.Key, priority media.Priority, made chan<- []byte) (failed <-chan struct{}, able bool) {
 	w.event(func(now time.Time) {
-		able = slices.Contains(w.builds.names, plan.Build) && w.Audit.Erred() == ""
+		able = slices.Contains(w.builds.names, plan.BuildFor(key.Rendition)) && w.Audit.Erred() == ""
 		if !able {
 			return
 		}

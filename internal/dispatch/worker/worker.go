@@ -19,6 +19,7 @@ import (
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/cluster/peer"
+	"github.com/wick-cluster/wick/internal/cluster/share"
 	"github.com/wick-cluster/wick/internal/dispatch/audit"
 	"github.com/wick-cluster/wick/internal/dispatch/gate"
 	"github.com/wick-cluster/wick/internal/dispatch/wire"
@@ -49,16 +50,19 @@ type Config struct {
 	Memory    int64 // bytes that encodes may hold; 0 sets no limit
 	Net       *peer.Network
 	Consensus Leadership
-	Encoder   encode.Encoder
-	Copies    Copies
-	Audit     *audit.Auditor
+	// Shares, if set, gives the table of shares as this node knows it.
+	Shares  func() *share.Table
+	Encoder encode.Encoder
+	Copies  Copies
+	Audit   *audit.Auditor
 	// Unavailable, if set, says why the node may take no work, or "" if it may.
 	Unavailable func() string
 	// Notice, if set, says what else an operator should know of the node, or "".
 	Notice func() string
-	// Host and Needed are set on a worker that is no member. Needed lists the encoders that the most popular titles
+	// Host, Zone and Needed are set on a worker that is no member. Needed lists the encoders that the most popular titles
 	// need. A worker that has none of them takes no work, or admission would count slots that no viewer can use.
 	Host   string
+	Zone   string
 	Needed func() []string
 	// Holder is set on a member. Its heartbeat shares a message with each report.
 	Holder func() wire.Holder
@@ -81,7 +85,7 @@ type Worker struct {
 	tasks    map[gate.TaskID]encode.Task
 	builds   builds
 	workload workload
-	to       wire.Addressee
+	to       [share.Max]wire.Addressee
 	results  []wire.Result // that linger
 	local    map[media.Key]*localWait
 	ticks    int
@@ -92,7 +96,10 @@ type Worker struct {
 // New returns a worker, which takes leases once Run is called.
 func New(c Config) *Worker {
 	w := &Worker{Config: c, tasks: map[gate.TaskID]encode.Task{}, local: map[media.Key]*localWait{}}
-	w.gate = gate.New(gate.Config{Slots: c.Slots, Memory: c.Memory, Cost: c.Encoder.Cost, Uncallable: c.Net.Self().Role() == member.RoleWorker})
+	w.gate = gate.New(gate.Config{Self: c.Net.Self(), Slots: c.Slots, Memory: c.Memory, Cost: c.Encoder.Cost, Uncallable: c.Net.Self().Role() == member.RoleWorker})
+	if w.Shares == nil {
+		w.Shares = func() *share.Table { return nil }
+	}
 	w.ctx, w.stop = context.WithCancel(context.Background())
 	w.register()
 	c.Copies.OnAwaitHost(func(key media.Key) {
@@ -137,6 +144,7 @@ func (w *Worker) tick() {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	now := time.Now()
+	w.gate.Follow(now, w.Shares())
 	w.resumeLocal(now)
 	w.poll(now)
 	effects := w.gate.Effects()
@@ -165,6 +173,7 @@ func (w *Worker) event(give func(now time.Time)) {
 	defer w.mu.Unlock()
 	if w.ctx.Err() == nil {
 		now := time.Now()
+		w.gate.Follow(now, w.Shares())
 		give(now)
 		w.carryOut(now, w.gate.Effects())
 	}
@@ -179,40 +188,45 @@ func (w *Worker) obey(from member.ID, data []byte) {
 	w.event(func(now time.Time) {
 		_, epoch := w.Consensus.Leader()
 		w.gate.Observe(epoch)
-		w.to.Hear(now, from, orders.Epoch)
-		if !w.gate.Obey(now, orders) {
+		if w.gate.Obey(now, orders) {
+			w.to[orders.Share].Hear(now, from, orders.Authority().Lease)
+		} else if orders.Share == w.gate.Share() || orders.Epoch < epoch { // any other is for a share that it has yet to join
 			w.StaleEpoch.Add(float64(len(orders.Grants) + len(orders.Releases)))
-			w.Log.Info("rejected orders of a deposed epoch",
+			w.Log.Info("rejected orders of a deposed epoch or an ended lease",
 				"from", from, "epoch", orders.Epoch, "grants", len(orders.Grants), "releases", len(orders.Releases))
 		}
 	})
 }
 
-// tell sends results, and a report if one is called for, to the coordinator.
+// tell sends results, and a report if one is called for, to the queue of the worker's share.
 func (w *Worker) tell(now time.Time, results []wire.Result, report, hurry bool) {
 	leader, epoch := w.Consensus.Leader()
 	w.gate.Observe(epoch) // a new coordinator needs a whole report
-	leader = w.to.Of(now, leader, epoch)
+	n, table := w.gate.Share(), w.Shares()
+	deputy := w.to[n].Of(now, table.Holder(n, leader, epoch))
 	w.results = append(w.results, results...)
 	if !report && !hurry && w.gate.Linger() >= wire.ReportEvery { // they go with the next report
 		return
 	}
-	m := wire.Uplink{Results: w.results}
+	m := wire.Uplink{Results: w.results, Share: n}
 	w.results = nil
 	if report && w.builds.tested {
 		m.Report = w.report(now)
 	}
+	if m.Report != nil && w.Holder != nil && table.Divided() && leader != deputy && leader != member.None {
+		w.Net.SendSoon(leader, peer.Uplink, wire.Encode(wire.Uplink{Holder: &m.Report.Holder}))
+	}
 	switch {
-	case leader == member.None, m.Report == nil && len(m.Results) == 0:
+	case deputy == member.None, m.Report == nil && len(m.Results) == 0:
 	case hurry, m.Report != nil && w.gate.Linger() > 0: // the report takes along what has lingered
-		w.Net.Send(leader, peer.Uplink, wire.Encode(m))
+		w.Net.Send(deputy, peer.Uplink, wire.Encode(m))
 	default:
-		w.Net.SendWithin(leader, peer.Uplink, wire.Encode(m), w.gate.Linger())
+		w.Net.SendWithin(deputy, peer.Uplink, wire.Encode(m), w.gate.Linger())
 	}
 }
 
 func (w *Worker) report(now time.Time) *wire.Report {
-	r := &wire.Report{Builds: w.builds.names, Tight: w.Copies.Tight(), Erred: w.Audit.Erred(), Host: w.Host, Presence: w.presence}
+	r := &wire.Report{Builds: w.builds.names, Tight: w.Copies.Tight(), Erred: w.Audit.Erred(), Host: w.Host, Zone: w.Zone, Presence: w.presence}
 	w.gate.Describe(now, r)
 	r.Sparse = w.sparse()
 	if w.Holder != nil {
@@ -221,7 +235,7 @@ func (w *Worker) report(now time.Time) *wire.Report {
 	switch {
 	case r.Disk.Stalled: // a node whose disk is only full still encodes for others
 		r.Fault = r.Disk.Fault
-	case len(r.Builds) == 0:
+	case len(w.builds.names) == 0:
 		r.Fault = "no encoder works: " + w.builds.problem
 	case w.lacksNeededBuilds():
 		r.Fault = "it lacks the encoder that the titles need: " + cmp.Or(w.builds.problem, strings.Join(w.Needed(), ", "))

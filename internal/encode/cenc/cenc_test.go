@@ -2,6 +2,7 @@ package cenc
 
 import (
 	"bytes"
+	"encoding/binary"
 	"encoding/json"
 	"fmt"
 	"math/rand/v2"
@@ -12,6 +13,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/wick-cluster/wick/internal/encode/av1"
 	"github.com/wick-cluster/wick/internal/encode/fmp4"
 	"github.com/wick-cluster/wick/internal/encode/videotest"
 )
@@ -75,6 +77,21 @@ func encodeVideo(t *testing.T, params string) (init, segment []byte) {
 		fmp4.Fragment(2, fmp4.Run{Track: fmp4.SoleTrack, Start: 10, Samples: samples[10:]}))
 }
 
+// encodeAV1 is encodeVideo for libaom.
+func encodeAV1(t *testing.T, options string) (init, segment []byte) {
+	const fileHeader, frameHeader = 32, 12 // of IVF
+	stream := videotest.FFmpeg(t, strings.Fields("-f lavfi -i mandelbrot=size=192x160,rotate=t/3,crop=136:112,trim=end_frame=10 "+
+		"-c:v libaom-av1 -pix_fmt yuv420p -crf 45 "+options+" -f ivf -")...)
+	run := fmp4.Run{Track: fmp4.SoleTrack}
+	for rest := stream[fileHeader:]; len(rest) > 0; {
+		end := frameHeader + int(binary.LittleEndian.Uint32(rest))
+		run.Samples = append(run.Samples, fmp4.Sample{Data: av1.Sample(rest[frameHeader:end]), Duration: 1, Sync: run.Samples == nil})
+		rest = rest[end:]
+	}
+	format := av1.Sequence{Width: 136, Height: 112, Primaries: 1, Transfer: 1, Matrix: 1}
+	return fmp4.AV1{Sequence: format, Timescale: 25}.CMAF(), fmp4.Fragment(1, run)
+}
+
 func encrypter(t testing.TB, scheme Scheme, name string, init []byte) *Encrypter {
 	e, err := New(scheme, testKey, name, init, PSSH([16]byte{1}, []KeyID{testKey.ID}, nil))
 	require.NoError(t, err)
@@ -123,6 +140,13 @@ func TestShakaPackagerAgrees(t *testing.T) {
 	for name, params := range map[string]string{"B-frames": "ref=5:weightp=2", "CAVLC": "cabac=0:slices=3", "100 slices": "slice-max-mbs=3"} {
 		t.Run(name, func(t *testing.T) {
 			init, segment := encodeVideo(t, params)
+			check(t, "video", init, segment)
+		})
+	}
+	// Another encoder than wick's reaches more of the syntax.
+	for name, options := range map[string]string{"AV1 that turns": "-cpu-used 3", "AV1 in tiles": "-cpu-used 8 -tiles 2x2"} {
+		t.Run(name, func(t *testing.T) {
+			init, segment := encodeAV1(t, options)
 			check(t, "video", init, segment)
 		})
 	}

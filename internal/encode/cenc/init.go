@@ -3,6 +3,7 @@ package cenc
 import (
 	"fmt"
 
+	"github.com/wick-cluster/wick/internal/encode/av1"
 	"github.com/wick-cluster/wick/internal/encode/h264"
 )
 
@@ -11,6 +12,8 @@ type track struct {
 	isVideo    bool
 	parameters h264.Parameters
 	lengthSize int // of the length before each NAL unit
+	isAV1      bool
+	stream     av1.Stream
 }
 
 // visualFields is the bytes of a video's sample entry that come before its boxes.
@@ -92,8 +95,11 @@ func (w *initRewriter) rewriteDescription(stsd box) (box, error) {
 }
 
 func readVideoEntry(entry box) (t track, err error) {
+	if entry.kind() == "av01" { // each segment has its own sequence header
+		return track{isVideo: true, isAV1: true}, nil
+	}
 	if entry.kind() != "avc1" && entry.kind() != "avc3" {
-		return t, fmt.Errorf("its video is %q, and only H.264 can be encrypted", entry.kind())
+		return t, fmt.Errorf("its video is %q, and only H.264 and AV1 can be encrypted", entry.kind())
 	}
 	if len(entry.body()) < visualFields {
 		return t, errMalformed

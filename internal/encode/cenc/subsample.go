@@ -17,11 +17,14 @@ const subsampleSize = 6
 // damaged, and players get past that. They decrypt by the list of subsamples, so any boundary works for them.
 const assumedHeader = 32
 
-// subsamples divides a sample. Audio is protected whole, and of video only the data of its slices.
+// subsamples divides a sample. Audio is protected whole, and of video only the data of its slices or tiles.
 // The track takes in any parameter sets that the sample carries.
 func (t *track) subsamples(sample []byte, scheme Scheme) (list []subsample, _ error) {
 	if !t.isVideo {
 		return []subsample{{protected: len(sample)}}, nil
+	}
+	if t.isAV1 {
+		return t.tileSubsamples(sample, scheme)
 	}
 	clearBytes := 0
 	for len(sample) > 0 {
@@ -44,6 +47,26 @@ func (t *track) subsamples(sample []byte, scheme Scheme) (list []subsample, _ er
 		list = appendSubsample(list, clearBytes, 0)
 	}
 	return list, nil
+}
+
+// tileSubsamples follows the binding of AV1 to MP4. CBCS lists each tile whole, however small. CENC protects the
+// whole blocks at each tile's end.
+func (t *track) tileSubsamples(sample []byte, scheme Scheme) (list []subsample, _ error) {
+	tiles, err := t.stream.Tiles(sample)
+	listed := 0
+	for _, tile := range tiles {
+		protected := tile.To - tile.From
+		if scheme == CENC {
+			protected -= protected % aes.BlockSize
+		}
+		if protected > 0 {
+			list, listed = appendSubsample(list, tile.To-protected-listed, protected), tile.To
+		}
+	}
+	if listed < len(sample) {
+		list = appendSubsample(list, len(sample)-listed, 0)
+	}
+	return list, err
 }
 
 // protectedBytes counts those at the end of a NAL unit that may be encrypted.

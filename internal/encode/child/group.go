@@ -22,6 +22,8 @@ const (
 	tick = 20 * time.Millisecond
 	// burst is the most unused CPU time that is saved up.
 	burst = 100 * time.Millisecond
+	// unusedMemory is the number of ticks over which the unused share is averaged.
+	unusedMemory = 10
 	// backgroundPatience stretches the time limit for work that others may starve.
 	backgroundPatience = 10
 	lowestPriority     = 19
@@ -53,6 +55,7 @@ type Group struct {
 	credit    time.Duration                 // CPU time that may still be used
 	used      time.Duration                 // CPU time, in all
 	left      time.Duration                 // of the time limit
+	unused    float64
 	stopped   bool
 }
 
@@ -86,6 +89,13 @@ func (g *Group) Used() time.Duration {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	return g.used
+}
+
+// Unused is the share of its pace's CPU time that the group has lately left unused. It is negative after a burst.
+func (g *Group) Unused() float64 {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.unused
 }
 
 // Extend adds to the group's time limit.
@@ -166,12 +176,17 @@ func (g *Group) account() {
 	}
 	width := time.Duration(g.pace.Width)
 	g.credit = min(g.credit, burst*width) + tick*width
+	usedBefore := g.used
 	for p, before := range g.processes {
 		if now, ok := cpuTime(p.Pid); ok {
 			g.credit -= now - before
 			g.used += now - before
 			g.processes[p] = now
 		}
+	}
+	if width > 0 {
+		unused := 1 - float64(g.used-usedBefore)/float64(tick*width)
+		g.unused += (unused - g.unused) / unusedMemory
 	}
 	if unbraked(g.pace) {
 		g.credit = 0

@@ -162,3 +162,10 @@ func TestChildDiesWithItsParent(t *testing.T) {
 	require.NotZero(t, pid)
 	awaitState(t, pid, "Z")
 }
+
+func TestOneThreadLeavesMostOfFourSlotsUnused(t *testing.T) {
+	g := newGroup(t, encode.Pace{Width: 4}, time.Hour)
+	require.Zero(t, NewGroup(t.Context(), encode.Pace{}, time.Hour).Unused(), "with no slots")
+	spin(g)
+	require.Eventually(t, func() bool { return g.Unused() > 0.5 }, patience, time.Millisecond)
+}

@@ -11,8 +11,8 @@ import (
 
 	"github.com/wick-cluster/wick/internal/encode"
 	"github.com/wick-cluster/wick/internal/encode/child"
-	"github.com/wick-cluster/wick/internal/encode/source"
 	"github.com/wick-cluster/wick/internal/encode/task"
+	"github.com/wick-cluster/wick/internal/source"
 )
 
 // Config configures an Encoder.

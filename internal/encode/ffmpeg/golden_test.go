@@ -13,10 +13,10 @@ import (
 	"github.com/wick-cluster/wick/internal/encode"
 	"github.com/wick-cluster/wick/internal/encode/ffmpeg"
 	"github.com/wick-cluster/wick/internal/encode/sandbox"
-	"github.com/wick-cluster/wick/internal/encode/source"
 	"github.com/wick-cluster/wick/internal/encode/videotest"
 	"github.com/wick-cluster/wick/internal/media"
 	"github.com/wick-cluster/wick/internal/need"
+	"github.com/wick-cluster/wick/internal/source"
 )
 
 // title is what the first release made of a file in testdata, with Debian 12's ffmpeg.

@@ -14,8 +14,8 @@ import (
 	"github.com/wick-cluster/wick/internal/encode/ffmpeg/tool"
 	"github.com/wick-cluster/wick/internal/encode/ffmpeg/video"
 	"github.com/wick-cluster/wick/internal/encode/fmp4"
-	"github.com/wick-cluster/wick/internal/encode/source"
 	"github.com/wick-cluster/wick/internal/media"
+	"github.com/wick-cluster/wick/internal/source"
 )
 
 // output is the result of a part, on its way to Join.

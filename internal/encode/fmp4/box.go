@@ -1,4 +1,4 @@
-// Package fmp4 writes fragmented MP4 with one H.264 track and at most one AAC track.
+// Package fmp4 writes fragmented MP4 with one track of H.264 or AV1 and at most one AAC track.
 //
 // Saved segments are identified by their hash, so the layout written here must never change.
 package fmp4

@@ -1,5 +1,7 @@
 package fmp4
 
+import "strings"
+
 // SoleTrack is the id of the track in a file that has one.
 const SoleTrack Track = 1
 
@@ -9,9 +11,9 @@ func (v Video) CMAF() []byte { return cmafHeader(v.track()) }
 // CMAF is the header of a CMAF track.
 func (a Audio) CMAF() []byte { return cmafHeader(a.track()) }
 
-func cmafHeader(t track) []byte {
+func cmafHeader(t track, brands ...string) []byte {
 	t.id = SoleTrack
-	return header("cmfc\x00\x00\x00\x00iso6cmfc", t)
+	return header("cmfc\x00\x00\x00\x00iso6cmfc"+strings.Join(brands, ""), t)
 }
 
 // Overhead is the bytes of a fragment of one track beside those of its samples.

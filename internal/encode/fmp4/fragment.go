@@ -1,11 +1,11 @@
 package fmp4
 
-// Sample is one picture, as NAL units that each follow a 4-byte length, or one AAC frame.
+// Sample is one picture, as NAL units that each follow a 4-byte length or as OBUs, or one frame of audio.
 type Sample struct {
 	Data     []byte
 	Duration uint32 // in ticks
 	Sync     bool   // decoding can start here
-	// Offset is how many ticks after its decoding a picture is shown. Only copied video has any.
+	// Offset is how many ticks after its decoding a picture is shown. Only video with B-frames has any.
 	Offset uint32 `cbor:",omitempty"`
 }
 

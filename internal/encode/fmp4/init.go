@@ -16,6 +16,8 @@ type Video struct {
 	Width, Height int
 	Timescale     uint32
 	SPS, PPS      []byte // NAL units, without start codes; the SPS has at least four bytes
+	// Delay is the ticks by which every picture's time is late. An edit list takes them away.
+	Delay uint32
 }
 
 // Codec is the track's RFC 6381 name.
@@ -77,6 +79,7 @@ type track struct {
 	timescale     uint32
 	width, height uint32
 	volume        uint16
+	delay         uint32
 	header, entry func(*writer)
 }
 
@@ -89,6 +92,9 @@ func (t track) write(w *writer) {
 			w.u32(identityMatrix...)
 			w.u32(t.width*one, t.height*one)
 		})
+		if t.delay > 0 { // one edit, of no stated length, from that time on and at the usual speed
+			w.box("edts", func() { w.words("elst", 0, 1, 0, t.delay, one) })
+		}
 		w.box("mdia", func() {
 			w.words("mdhd", 0, 0, 0, t.timescale, 0, undetermined<<16)
 			w.full("hdlr", 0, func() {
@@ -119,36 +125,48 @@ func (t track) write(w *writer) {
 	})
 }
 
-func (v Video) track() track {
+// visualTrack is a track of video, whose sample entry is of some kind and holds some boxes.
+func visualTrack(width, height int, timescale uint32, kind string, boxes func(*writer)) track {
 	return track{
-		id: VideoTrack, handler: "vide", timescale: v.Timescale,
-		width: uint32(v.Width), height: uint32(v.Height),
+		id: VideoTrack, handler: "vide", timescale: timescale,
+		width: uint32(width), height: uint32(height),
 		header: func(w *writer) { w.words("vmhd", 1, 0, 0) },
-		entry:  v.entry,
+		entry: func(w *writer) {
+			w.box(kind, func() {
+				w.u32(0, 1, 0, 0, 0, 0) // data reference 1, amid reserved fields
+				w.u16(uint16(width), uint16(height))
+				w.u32(72*one, 72*one, 0) // dots an inch
+				w.u16(1)                 // frames a sample
+				w.zeros(32)              // compressor name
+				w.u16(24, 0xffff)        // colour depth, no palette
+				boxes(w)
+			})
+		},
 	}
 }
 
-func (v Video) entry(w *writer) {
-	const highProfile = 100
-	w.box("avc1", func() {
-		w.u32(0, 1, 0, 0, 0, 0) // data reference 1, amid reserved fields
-		w.u16(uint16(v.Width), uint16(v.Height))
-		w.u32(72*one, 72*one, 0) // dots an inch
-		w.u16(1)                 // frames a sample
-		w.zeros(32)              // compressor name
-		w.u16(24, 0xffff)        // colour depth, no palette
-		w.box("avcC", func() {
-			w.bytes(1, v.SPS[1], v.SPS[2], v.SPS[3], 0xff, 0xe1) // 4-byte NAL lengths, one SPS
-			w.u16(uint16(len(v.SPS)))
-			w.bytes(v.SPS...)
-			w.bytes(1)
-			w.u16(uint16(len(v.PPS)))
-			w.bytes(v.PPS...)
-			if v.SPS[1] >= highProfile {
-				w.bytes(0xfd, 0xf8, 0xf8, 0) // 4:2:0, 8 bits, no SPS extension
-			}
-		})
+func (v Video) track() track {
+	t := visualTrack(v.Width, v.Height, v.Timescale, "avc1", func(w *writer) {
+		w.box("avcC", func() { w.bytes(v.Configuration()...) })
 	})
+	t.delay = v.Delay
+	return t
+}
+
+// Configuration is the content of an avcC box.
+func (v Video) Configuration() []byte {
+	const highProfile = 100
+	var w writer
+	w.bytes(1, v.SPS[1], v.SPS[2], v.SPS[3], 0xff, 0xe1) // 4-byte NAL lengths, one SPS
+	w.u16(uint16(len(v.SPS)))
+	w.bytes(v.SPS...)
+	w.bytes(1)
+	w.u16(uint16(len(v.PPS)))
+	w.bytes(v.PPS...)
+	if v.SPS[1] >= highProfile {
+		w.bytes(0xfd, 0xf8, 0xf8, 0) // 4:2:0, 8 bits, no SPS extension
+	}
+	return w.buf
 }
 
 func (a Audio) track() track {

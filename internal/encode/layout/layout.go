@@ -13,7 +13,7 @@ import (
 	"strings"
 	"unicode"
 
-	"github.com/wick-cluster/wick/internal/encode/engine/label"
+	"github.com/wick-cluster/wick/internal/engine/label"
 )
 
 // MaxLength bounds the text of a layout, in bytes.

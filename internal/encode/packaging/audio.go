@@ -30,6 +30,7 @@ func (s audio) variant() media.Variant {
 	}
 	return media.Variant{
 		Codecs: s.header().Codec(), Bandwidth: rates.Peak, AverageBandwidth: rates.Average, Timescale: recipe.AudioRate, Channels: s.Channels(),
+		Grid: media.Grid{Frame: recipe.AudioFrame, Flush: s.ending == recipe.Flush},
 	}
 }
 

@@ -26,7 +26,10 @@ func (d dolby) variant() media.Variant {
 		_, count := d.Frames(d.plan, index)
 		return int(count)*len(d.Silence) + fmp4.Overhead(int(count))
 	})
-	return media.Variant{Codecs: d.header().Codec(), Bandwidth: peak, AverageBandwidth: peak, Timescale: recipe.AudioRate, Channels: d.Channels, Objects: d.Objects}
+	return media.Variant{
+		Codecs: d.header().Codec(), Bandwidth: peak, AverageBandwidth: peak, Timescale: recipe.AudioRate, Channels: d.Channels, Objects: d.Objects,
+		Grid: media.Grid{Frame: recipe.DolbyFrame, Phase: d.Phase},
+	}
 }
 
 func (d dolby) join(key media.Key, parts []wire.Output) ([]byte, error) {

@@ -30,7 +30,11 @@ func trackOf(plan *media.Plan, rendition media.Rendition) (track, error) {
 	}
 	switch rendition.Kind() {
 	case media.Video:
-		return video{plan, &r.Rungs[n], r.Edition}, nil
+		quick := video{plan, &r.Rungs[n], r.Edition, r.Rules()}
+		if rendition.IsPrepared() {
+			return preparedOf(quick, r, rendition.Form()), nil
+		}
+		return quick, nil
 	case media.Audio:
 		if passed := r.AudioTracks[n].Dolby; passed != nil {
 			return dolby{plan, passed}, nil
@@ -73,7 +77,7 @@ func (CMAF) Join(plan *media.Plan, key media.Key, parts [][]byte) ([]byte, error
 		if err := codec.Unmarshal(part, &outputs[i]); err != nil {
 			return nil, fmt.Errorf("read part %d of %s: %w", i, key, err)
 		}
-		if outputs[i].Rendition != plan.Track(key.Rendition).InRecipe() || outputs[i].First != plan.Part(key, i).First {
+		if outputs[i].Rendition != plan.Track(key.Rendition).InRecipe().In(key.Rendition.Form()) || outputs[i].First != plan.Part(key, i).First {
 			return nil, fmt.Errorf("part %d of %s holds other frames", i, key)
 		}
 	}

@@ -14,6 +14,7 @@ type video struct {
 	plan    *media.Plan
 	rung    *recipe.Rung
 	edition media.Edition
+	rules   recipe.Rules
 }
 
 func (v video) header() fmp4.Video {
@@ -25,7 +26,8 @@ func (v video) init() []byte { return v.header().CMAF() }
 func (v video) variant() media.Variant {
 	return media.Variant{
 		Codecs: v.header().Codec(), Bandwidth: v.rung.Peak, AverageBandwidth: v.rung.Average, Timescale: v.plan.Timescale,
-		Width: v.rung.Width, Height: v.rung.Height, FrameRate: v.plan.FrameRate() / float64(v.rung.Stride()), Edition: v.edition,
+		Width: v.rung.Width, Height: v.rung.Height, FrameRate: v.plan.FrameRate() / float64(v.rung.Stride()),
+		Edition: v.edition, Stitchable: v.rules.Stitchable, ExactPlaylists: v.rules.ExactPlaylists, IFramePeak: v.rung.Method.IFramePeak,
 	}
 }
 

@@ -11,10 +11,10 @@ import (
 
 	"github.com/wick-cluster/wick/internal/encode"
 	"github.com/wick-cluster/wick/internal/encode/child"
-	"github.com/wick-cluster/wick/internal/encode/source"
 	"github.com/wick-cluster/wick/internal/encode/task"
 	"github.com/wick-cluster/wick/internal/encode/wire"
 	"github.com/wick-cluster/wick/internal/media"
+	"github.com/wick-cluster/wick/internal/source"
 )
 
 // A batch is the parts of one segment that one process makes from one decode, on the slots of them all.
@@ -177,7 +177,8 @@ func (m *member) begin() {
 		if m.sameTrack(other) {
 			return true
 		}
-		return m.pace.Priority.Background() && m.sharesDecode() && other.sharesDecode()
+		isAlike := m.part.Key.Rendition.Form() == other.part.Key.Rendition.Form()
+		return m.pace.Priority.Background() && isAlike && m.sharesDecode() && other.sharesDecode()
 	})
 	var goals []wire.Goal
 	for _, other := range b.members {
@@ -222,7 +223,7 @@ func (m *member) goal() wire.Goal { return goalOf(m.part) }
 func goalOf(p encode.Part) wire.Goal {
 	goal := wire.Goal{Rendition: p.Key.Rendition, Part: p.Number}
 	if track := p.Plan.Track(p.Key.Rendition); track != nil { // or else the part fails
-		goal.Rendition = track.InRecipe()
+		goal.Rendition = track.InRecipe().In(p.Key.Rendition.Form())
 	}
 	return goal
 }
@@ -234,6 +235,9 @@ func jobFor(p encode.Part, goals []wire.Goal) *wire.Job {
 // make has a process make some parts of the same segment as p.
 func (e *Encoder) make(group *child.Group, s *source.Source, p encode.Part, goals []wire.Goal) ([]wire.Output, error) {
 	e.Warm()
+	if p.Key.Rendition.IsPrepared() {
+		group.Extend(preparedLimit)
+	}
 	result, err := e.do(group, s, p, jobFor(p, goals))
 	if err != nil {
 		return nil, err

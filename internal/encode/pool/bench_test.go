@@ -22,7 +22,7 @@ func benchPlan(b *testing.B) *media.Plan {
 	if *benchSource == "" {
 		b.Skip("give a video with -source")
 	}
-	return probe(b, newEncoder(b), *benchSource)
+	return probeAllRungs(b, newEncoder(b), *benchSource)
 }
 
 // BenchmarkStart times the encode of a start and of a seek, on one node with no cluster.

@@ -57,7 +57,7 @@ func (p *pool) startBuild(group *child.Group, build string) (*process, error) {
 		w, err := p.start(group, n)
 		switch {
 		case err != nil:
-		case w.has(build):
+		case w.learns(group, build):
 			return w, nil
 		default:
 			err = fmt.Errorf("%s is %s", p.programs[n], strings.Join(w.builds, " and "))
@@ -86,7 +86,9 @@ func (p *pool) newest(group *child.Group) (string, error) {
 
 // test starts each program anew, since it or its libraries may have been replaced, and lists their builds.
 func (p *pool) test(group *child.Group) (builds []string, _ error) {
+	defer p.change(func() {}) // a pool that was warmed before it knew its build has no spares yet
 	var faults []error
+	var prepared []string // which come last
 	for n := range p.programs {
 		w, err := p.start(group, n)
 		if err != nil {
@@ -100,7 +102,9 @@ func (p *pool) test(group *child.Group) (builds []string, _ error) {
 				builds = append(builds, build)
 			}
 		}
+		prepared = append(prepared, p.preparedBuilds(group, w, n)...)
 		w.End()
 	}
-	return builds, errors.Join(faults...)
+	slices.Sort(prepared)
+	return append(builds, slices.Compact(prepared)...), errors.Join(faults...)
 }

@@ -6,6 +6,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 
@@ -23,6 +24,11 @@ import (
 // recipes is how many builds one program has. Recipe 4 has two.
 const recipes = recipe.Version - recipe.Oldest + 2
 
+// quickBuilds leaves out those of prepared forms.
+func quickBuilds(builds []string) []string {
+	return slices.DeleteFunc(slices.Clone(builds), func(build string) bool { return strings.Contains(build, "+") })
+}
+
 func TestOnlyTheTitlesBuildMakesItsBytes(t *testing.T) {
 	t.Parallel()
 	old, upgraded := videotest.Tamper(t, program(t)), videotest.Tamper(t, program(t))
@@ -39,7 +45,7 @@ func TestOnlyTheTitlesBuildMakesItsBytes(t *testing.T) {
 	both := newEncoder(t, upgraded.Path, old.Path)
 	builds, err := both.Builds(t.Context())
 	require.NoError(t, err)
-	require.Len(t, builds, 2*recipes)
+	require.Len(t, quickBuilds(builds), 2*recipes)
 	require.Equal(t, []string{probe(t, both, path).Build, plan.Build}, []string{builds[0], builds[recipes]})
 	require.Equal(t, want, segment(t, both, plan, media.Key{}))
 
@@ -93,7 +99,7 @@ func TestBuildsSaysWhyOneIsMissing(t *testing.T) {
 	builds, err := newEncoder(t, broken, program(t)).Builds(t.Context())
 	require.ErrorContains(t, err, "libx264.so.164: cannot open")
 	require.ErrorContains(t, err, "install-encoder.sh")
-	require.Len(t, builds, recipes)
+	require.Len(t, quickBuilds(builds), recipes)
 
 	path := videotest.Ordinary(t, 1)
 	t.Setenv("PATH", t.TempDir())
@@ -185,5 +191,5 @@ func TestADecoderThatErrsOnlyBeyondItsSamplesMakesNoSegment(t *testing.T) {
 	right, err := tryPart(audio, plan, media.Key{}, 0)
 	require.NoError(t, err)
 	other, err := tryPart(barred(t, "h264", 100), plan, media.Key{}, 0)
-	known.Bug(t, "Should be true", func(t require.TestingT) { require.True(t, err != nil || bytes.Equal(right, other)) })
+	known.Limit(t, "Should be true", func(t require.TestingT) { require.True(t, err != nil || bytes.Equal(right, other)) })
 }

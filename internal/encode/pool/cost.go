@@ -19,6 +19,9 @@ func (e *Encoder) Cost(p encode.Part) (c encode.Cost) {
 	case err != nil: // the part fails at once
 	case p.Key.Rendition.Kind() == media.Video && !r.Rungs[n].Method.Copied:
 		c = videoCost(&r.Video, &r.Rungs[n], p.Plan.Time(span.First))
+		if p.Key.Rendition.IsPrepared() {
+			return preparedCost(c, p, &r.Rungs[n], span)
+		}
 	default:
 		c = encode.Cost{Serial: 1, Memory: processMemory}
 	}

@@ -16,10 +16,10 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/wick-cluster/wick/internal/encode/engine/cue"
 	"github.com/wick-cluster/wick/internal/encode/pool"
 	"github.com/wick-cluster/wick/internal/encode/recipe"
 	"github.com/wick-cluster/wick/internal/encode/videotest"
+	"github.com/wick-cluster/wick/internal/engine/cue"
 	"github.com/wick-cluster/wick/internal/media"
 	"github.com/wick-cluster/wick/internal/need"
 )
@@ -29,8 +29,7 @@ func requireCues(t *testing.T, e *pool.Encoder, plan *media.Plan, n int, want []
 	t.Helper()
 	for _, index := range rand.New(rand.NewPCG(1, uint64(n))).Perm(int(plan.Segments())) {
 		key := media.Key{Rendition: media.Subtitles.Track(n), Index: uint32(index)}
-		span := plan.Segment(key.Index)
-		require.Equal(t, string(cue.Segment(want, plan.Time(span.First), plan.Time(span.First+span.Count))), string(segment(t, e, plan, key)), key)
+		require.Equal(t, string(cue.Segment(want, cue.WindowOf(plan, key.Index, recipeOf(t, plan).Rules().Stitchable))), string(segment(t, e, plan, key)), key)
 	}
 }
 
@@ -52,7 +51,7 @@ func talk(seed uint64, length, usualPause time.Duration) (cues []cue.Cue) {
 
 // saved writes cues as a file of WebVTT.
 func saved(t *testing.T, cues []cue.Cue) string {
-	_, text, _ := bytes.Cut(cue.Segment(cues, 0, media.MaxLength), []byte("\n"+"\n"))
+	_, text, _ := bytes.Cut(cue.Segment(cues, cue.Window{To: media.MaxLength}), []byte("\n"+"\n"))
 	return written(t, "a.vtt", append([]byte("WEBVTT\n\n"), text...))
 }
 
@@ -149,7 +148,7 @@ func TestSegmentReadsOnlyWhereItsCuesLie(t *testing.T) {
 	url, sent := serve(t, muxed(t, "a.mkv", "-c:s srt -allow_raw_vfw 1", film, saved(t, want)))
 	plan := probe(t, newEncoder(t), url)
 	before := sent.Load()
-	assert.Equal(t, string(cue.Segment(want, 100*time.Second, 104*time.Second)), string(segment(t, newEncoder(t), plan, media.Key{Rendition: media.Subtitles.Track(0), Index: 25})))
+	assert.Equal(t, string(cue.Segment(want, cue.WindowOf(plan, 25, true))), string(segment(t, newEncoder(t), plan, media.Key{Rendition: media.Subtitles.Track(0), Index: 25})))
 	assert.Less(t, sent.Load()-before, int64(16<<20))
 }
 

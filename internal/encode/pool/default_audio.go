@@ -3,8 +3,8 @@ package pool
 import (
 	"slices"
 
-	"github.com/wick-cluster/wick/internal/encode/engine/label"
 	"github.com/wick-cluster/wick/internal/encode/recipe"
+	"github.com/wick-cluster/wick/internal/engine/label"
 	"github.com/wick-cluster/wick/internal/media"
 )
 

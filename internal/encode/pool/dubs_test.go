@@ -7,15 +7,16 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/wick-cluster/wick/internal/encode"
+	"github.com/wick-cluster/wick/internal/encode/pool"
 	"github.com/wick-cluster/wick/internal/encode/recipe"
 	"github.com/wick-cluster/wick/internal/encode/videotest"
-	"github.com/wick-cluster/wick/internal/known"
 	"github.com/wick-cluster/wick/internal/media"
 )
 
@@ -82,6 +83,18 @@ func TestTheDefaultAudioIsTheProgrammeWhereverThatLies(t *testing.T) {
 	}
 }
 
+// requireSurroundAsAdvised requires that a dub is refused, and that the refusal's command makes 5.1 of it.
+func requireSurroundAsAdvised(t *testing.T, e *pool.Encoder, film *media.Plan, dub string) {
+	_, _, err := e.ProbeTracks(t.Context(), film, dub)
+	require.Error(t, err)
+	advice := regexp.MustCompile(`ffmpeg -i FILE (\S+) "(.*)" (NEW\.\w+)`).FindStringSubmatch(err.Error())
+	require.NotNil(t, advice, err)
+	labelled := filepath.Join(t.TempDir(), advice[3])
+	videotest.FFmpeg(t, "-i", dub, advice[1], advice[2], labelled)
+	plan, _ := added(t, e, film, labelled)
+	assert.Len(t, plan.Tracks(), 2, "stereo and 5.1")
+}
+
 func TestTheAdviceForADubInFilmOrderWorks(t *testing.T) {
 	t.Parallel()
 	e := newEncoder(t)
@@ -93,14 +106,7 @@ func TestTheAdviceForADubInFilmOrderWorks(t *testing.T) {
 	binary.LittleEndian.PutUint32(unlabelled[channelMask:], 0)
 	require.NoError(t, os.WriteFile(dub, unlabelled, 0o600))
 
-	_, _, err := e.ProbeTracks(t.Context(), film, dub)
-	require.Error(t, err)
-	advice := regexp.MustCompile(`ffmpeg -i FILE -af "(.*)" (NEW\.\w+)`).FindStringSubmatch(err.Error())
-	require.NotNil(t, advice, err)
-	labelled := filepath.Join(t.TempDir(), advice[2])
-	videotest.FFmpeg(t, "-i", dub, "-af", advice[1], labelled)
-	plan, _ := added(t, e, film, labelled)
-	assert.Len(t, plan.Tracks(), 2, "stereo and 5.1")
+	requireSurroundAsAdvised(t, e, film, dub)
 }
 
 func TestADubThatIsCutToLeadingAudioWhichEndsEarlyIsInStep(t *testing.T) {
@@ -138,19 +144,37 @@ func ledBy(t *testing.T, own string) *media.Plan {
 
 // firstSoundOf adds a dub to a film, and says at which second it is first heard.
 func firstSoundOf(t *testing.T, film *media.Plan, sound string) (second float64, notes string) {
+	return firstSoundIn(t, film, videotest.Make(t, "dub.wav", "", sound))
+}
+
+func firstSoundIn(t *testing.T, film *media.Plan, path string) (second float64, notes string) {
 	e := newEncoder(t)
-	dub, notes := added(t, e, film, videotest.Make(t, "dub.wav", "", sound))
+	dub, notes := added(t, e, film, path)
 	first := slices.IndexFunc(hear(t, e, dub, 0)[0].Audio, func(sample float64) bool { return sample > 0.03 })
 	return float64(first) / 48_000, notes
 }
 
-func TestADubAsLongAsLeadingAudioStartsWithItThoughItEndsInSilence(t *testing.T) {
+// secondsAsAdvised requires that a dub is refused, and says when it is first heard after each of the refusal's commands.
+func secondsAsAdvised(t *testing.T, film *media.Plan, sound string) (seconds []float64) {
+	dub := videotest.Make(t, "dub.wav", "", sound)
+	_, _, err := newEncoder(t).ProbeTracks(t.Context(), film, dub)
+	require.ErrorIs(t, err, encode.ErrSource)
+	commands := regexp.MustCompile(`for the (?:picture|audio), ffmpeg -i FILE (.*?) (NEW\.\w+)`).FindAllStringSubmatch(err.Error(), -1)
+	require.Len(t, commands, 2, err)
+	for _, command := range commands {
+		made := filepath.Join(t.TempDir(), command[2])
+		videotest.FFmpeg(t, slices.Concat([]string{"-i", dub}, strings.Fields(command[1]), []string{made})...)
+		second, _ := firstSoundIn(t, film, made)
+		seconds = append(seconds, second)
+	}
+	return seconds
+}
+
+func TestADubStartsWithLeadingAudioIfItsSoundFitsOnlyThere(t *testing.T) {
 	t.Parallel()
 	for name, c := range map[string]struct{ own, dub string }{
-		"as silent as the master":         {toneWithin(0, 4, 5), toneWithin(0, 4, 5)},
-		"the master's sound ends later":   {toneWithin(0, 5, 5), toneWithin(0, 4, 5)},
-		"the master's sound ends earlier": {toneWithin(0, 3, 5), toneWithin(0, 4, 5)},
-		"the master's sound begins later": {toneWithin(1, 4.5, 5), toneWithin(0, 4.3, 5)},
+		"as silent as the master":      {toneWithin(0, 4, 5), toneWithin(0, 4, 5)},
+		"it would outlast the picture": {toneWithin(1, 4.5, 5), toneWithin(0, 4.3, 5)},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -161,7 +185,7 @@ func TestADubAsLongAsLeadingAudioStartsWithItThoughItEndsInSilence(t *testing.T)
 	}
 }
 
-func TestACopyOfLeadingAudioIsInStepWithATitleThatNotedNoSound(t *testing.T) {
+func TestATitleThatNotedNoSoundAsksHowADubIsTimed(t *testing.T) {
 	t.Parallel()
 	film := ledBy(t, toneWithin(0, 4, 5))
 	r := recipeOf(t, film)
@@ -169,8 +193,7 @@ func TestACopyOfLeadingAudioIsInStepWithATitleThatNotedNoSound(t *testing.T) {
 	var err error
 	film.Source.Recipe, err = r.Encode()
 	require.NoError(t, err)
-	second, _ := firstSoundOf(t, film, toneWithin(0, 4, 5))
-	assert.InDelta(t, 0, second, 0.02)
+	assert.InDeltaSlice(t, []float64{2.5, 1.5}, secondsAsAdvised(t, film, toneWithin(1.5, 4, 5)), 0.02)
 }
 
 func TestAPaddedDubStartsWithThePictureIfBothEndsOfItsSoundShowIt(t *testing.T) {
@@ -180,7 +203,7 @@ func TestAPaddedDubStartsWithThePictureIfBothEndsOfItsSoundShowIt(t *testing.T) 
 	assert.Contains(t, notes, "cut off its first 1s")
 }
 
-// Each of these dubs was timed to the picture, but the same bytes could have been timed to the master's audio.
+// Each of these dubs could have been timed to the picture, or to the master's audio.
 func TestSilenceAtTheEndOfADubDoesNotMoveIt(t *testing.T) {
 	t.Parallel()
 	for name, c := range map[string]struct{ own, dub string }{
@@ -188,15 +211,34 @@ func TestSilenceAtTheEndOfADubDoesNotMoveIt(t *testing.T) {
 		"to audio that ends early":   {toneWithin(0, 4.6, 4.6), toneWithin(0, 4, 4.6)},
 		"after a silent ending":      {toneWithin(0, 3, 5), toneWithin(0, 2, 5)},
 		"after an ending of its own": {toneWithin(1, 3, 5), toneWithin(0, 3.5, 5)},
+		"beyond the master's sound":  {toneWithin(0, 3, 5), toneWithin(0, 4, 5)},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			film := ledBy(t, c.own)
-			second, notes := firstSoundOf(t, film, c.dub)
-			known.Bug(t, "it is early", func(t require.TestingT) { assert.InDelta(t, 1, second, 0.02, "it is early") })
-			assert.Contains(t, notes, "cut it to its first 4s")
-			asAdvised, _ := firstSoundOf(t, film, c.dub+",atrim=end_sample=192000")
-			assert.InDelta(t, 1, asAdvised, 0.02)
+			const opening = ",asetnsamples=48,volume=0.1:enable='lt(t,1.5)'" // it is sound, but too quiet to count as heard
+			assert.InDeltaSlice(t, []float64{2.5, 1.5}, secondsAsAdvised(t, ledBy(t, c.own), c.dub+opening), 0.03)
 		})
 	}
+}
+
+func TestADubOfUncertainTimingRefusesTheImport(t *testing.T) {
+	t.Parallel()
+	master := filepath.Join(t.TempDir(), "Film.mkv")
+	videotest.FFmpeg(t, "-itsoffset", "1", "-i", muteFilm(t, 4), "-f", "lavfi", "-i", toneWithin(0, 5, 5), "-c:v", "copy", "-c:a", "flac", master)
+	videotest.FFmpeg(t, "-f", "lavfi", "-i", toneWithin(0, 4, 5), strings.TrimSuffix(master, "mkv")+"fr.wav")
+	_, _, err := newEncoder(t).ProbeWith(t.Context(), master, lowestRung)
+	require.ErrorIs(t, err, encode.ErrSource)
+	assert.Regexp(t, `fr\.wav.*begins 1s before its picture`, err.Error())
+}
+
+func TestTheAdviceForADubThatMayBeSeveralLanguagesWorks(t *testing.T) {
+	t.Parallel()
+	e := newEncoder(t)
+	film := probe(t, e, muteFilm(t, 4))
+	tones := make([]string, 6)
+	for i := range tones {
+		tones[i] = fmt.Sprintf("sine=%d:r=48000:d=4", 500+170*i)
+	}
+	dub := videotest.Make(t, "dub.mov", "-map 0 -map 1 -map 2 -map 3 -map 4 -map 5 -c:a pcm_s16le", tones...)
+	requireSurroundAsAdvised(t, e, film, dub)
 }

@@ -21,10 +21,10 @@ import (
 	"github.com/wick-cluster/wick/internal/encode/layout"
 	"github.com/wick-cluster/wick/internal/encode/packaging"
 	"github.com/wick-cluster/wick/internal/encode/recipe"
-	"github.com/wick-cluster/wick/internal/encode/source"
 	"github.com/wick-cluster/wick/internal/encode/task"
 	"github.com/wick-cluster/wick/internal/encode/wire"
 	"github.com/wick-cluster/wick/internal/media"
+	"github.com/wick-cluster/wick/internal/source"
 )
 
 const (

@@ -39,6 +39,7 @@ var built = sync.OnceValues(func() (string, error) { return videotest.BuildEncod
 
 // program is this checkout's wick-encoder.
 func program(t testing.TB) string {
+	need.FullRun(t, "it needs wick-encoder")
 	if !videotest.HasLibraries() {
 		need.Missing(t, "the libraries of deploy/install-encoder.sh")
 	}

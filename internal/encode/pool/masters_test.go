@@ -65,9 +65,8 @@ func TestMasterKeepsItsDialogueWhateverItsSubwoofersChannelHolds(t *testing.T) {
 	monos, stereo := []string{chord(6, 1, "FC"), chord(7, 1, "FC")}, chord(6, 2, "stereo")
 	e := newEncoder(t)
 	for name, path := range map[string]string{
-		"hiss":                      master("0.001*(2*random(0)-1)", monos...),
-		"bass that is not cut off":  master(sine(0.4, 50)+"+"+sine(0.1, 800), monos...),
-		"anything, before a stereo": master(sine(1, 800), stereo),
+		"hiss":                     master("0.001*(2*random(0)-1)", monos...),
+		"bass that is not cut off": master(sine(0.4, 50)+"+"+sine(0.1, 800), monos...),
 	} {
 		plan := probeAllRungs(t, e, path)
 		assert.Len(t, labels(plan, media.Audio), 3, name)
@@ -75,6 +74,8 @@ func TestMasterKeepsItsDialogueWhateverItsSubwoofersChannelHolds(t *testing.T) {
 	}
 	_, _, err := e.Probe(t.Context(), master(sine(1, 800), monos...))
 	assert.ErrorContains(t, err, "would lose the dialogue", "nothing tells this from four pairs")
+	_, _, err = e.Probe(t.Context(), master(sine(1, 800), stereo))
+	assert.ErrorContains(t, err, "one mix or several languages", "nor this from six languages and a pair")
 }
 
 func TestTitlesOutweighEveryGuessAtAMix(t *testing.T) {

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/wick-cluster/wick/internal/encode"
 	"github.com/wick-cluster/wick/internal/encode/recipe"
 	"github.com/wick-cluster/wick/internal/encode/videotest"
 	"github.com/wick-cluster/wick/internal/known"
@@ -99,11 +100,44 @@ func TestSixMonoLanguagesAreNotMixed(t *testing.T) {
 	}
 }
 
-func TestThreeStereoLanguagesAreNotMixedThoughTheSecondIsLopsided(t *testing.T) {
+func TestChannelsThatMayBeLanguagesAreNotMixedUnasked(t *testing.T) {
 	t.Parallel()
-	lopsided := mix("a.mov", mpeg2+"-c:a pcm_s24le -filter:a:1 aeval=val(0)|0", "FL+FR", "FL+FR", "FL+FR")(t)
-	tracks := labels(probe(t, newEncoder(t), lopsided), media.Audio)
-	known.Bug(t, "but has 2", func(t require.TestingT) { assert.Len(t, tracks, 3) })
+	const pcm, fullFourth = mpeg2 + "-c:a pcm_s24le ", "aeval=0.04*sin(2*PI*810*t)"
+	monos := func(count int) []string { return slices.Repeat([]string{"FC"}, count) }
+	for name, c := range map[string]struct {
+		source        func(*testing.T) string
+		layout        string
+		one, several  string
+		tracksOfCells [2]int
+	}{
+		"six mono streams": {mix("a.mxf", pcm+"-filter:a:3 "+fullFourth, monos(6)...), "", "5.1", "mono mono mono mono mono mono", [2]int{2, 6}},
+		"one stream of six": {
+			mix("a.mxf", pcm+"-filter:a aeval=val(0)|val(1)|val(2)|0.04*sin(2*PI*810*t)|val(4)|val(5)", "6 channels"),
+			"", "5.1", "mono mono mono mono mono mono", [2]int{2, 6},
+		},
+		"three mono streams":        {mix("a.mxf", pcm, monos(3)...), "", "3.0", "mono mono mono", [2]int{1, 3}},
+		"three pairs, one lopsided": {mix("a.mov", pcm+"-filter:a:1 aeval=val(0)|0", "FL+FR", "FL+FR", "FL+FR"), "", "5.1", "stereo stereo stereo", [2]int{2, 3}},
+		"after a labelled mix": {
+			mix("a.mov", pcm+"-metadata:s:a:0 language=deu -metadata:s:a:1 language=fra", append([]string{"FL+FR"}, monos(3)...)...),
+			"", "stereo 3.0", "stereo mono mono mono", [2]int{2, 4},
+		},
+		"after a stated mix": {mix("a.mxf", pcm, monos(5)...), "stereo", "3.0", "mono mono mono", [2]int{2, 4}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			e, path, options := newEncoder(t), c.source(t), lowestRung
+			options.Layout = c.layout
+			_, _, err := e.ProbeWith(t.Context(), path, options)
+			require.ErrorIs(t, err, encode.ErrSource)
+			require.ErrorContains(t, err, fmt.Sprintf(`add %q to the column "layout" for one mix, or %q for several`, c.one, c.several))
+			for i, cell := range []string{c.one, c.several} {
+				options.Layout = c.layout + " " + cell
+				plan, _, err := e.ProbeWith(t.Context(), path, options)
+				require.NoError(t, err)
+				assert.Len(t, labels(&plan, media.Audio), c.tracksOfCells[i], cell)
+			}
+		})
+	}
 }
 
 // damagedLate overwrites some bytes within the tenth picture from a file's end.
@@ -129,9 +163,11 @@ func TestALongMasterWithLateDamageIsNoRung(t *testing.T) {
 	gop := videotest.Make(t, "gop.mp4", fixedGOPs+"-bf 0", "testsrc2=size=1920x1080:rate=24:duration=2")
 	long := filepath.Join(t.TempDir(), "long.mp4")
 	videotest.FFmpeg(t, "-stream_loop", "11", "-i", gop, "-c", "copy", long)
-	plan := probeAllRungs(t, newEncoder(t), damagedLate(t, long))
-	isCopied := slices.ContainsFunc(plan.Rungs(), func(rung media.Track) bool { return rung.Copied })
-	known.Bug(t, "the damage is served", func(t require.TestingT) { assert.False(t, isCopied, "the damage is served") })
+	isCopied := func(path string) bool {
+		return slices.ContainsFunc(probeAllRungs(t, newEncoder(t), path).Rungs(), func(rung media.Track) bool { return rung.Copied })
+	}
+	require.True(t, isCopied(long))
+	assert.False(t, isCopied(damagedLate(t, long)), "the damage is served")
 }
 
 func TestAMasterWithADamagedKeyframeIsNoRung(t *testing.T) {

@@ -12,11 +12,11 @@ import (
 	"github.com/wick-cluster/wick/internal/encode"
 	"github.com/wick-cluster/wick/internal/encode/child"
 	"github.com/wick-cluster/wick/internal/encode/sandbox"
-	"github.com/wick-cluster/wick/internal/encode/source"
 	"github.com/wick-cluster/wick/internal/encode/task"
 	"github.com/wick-cluster/wick/internal/encode/wire"
 	"github.com/wick-cluster/wick/internal/media"
 	"github.com/wick-cluster/wick/internal/sleep"
+	"github.com/wick-cluster/wick/internal/source"
 )
 
 const (
@@ -52,6 +52,7 @@ type pool struct {
 	log      *slog.Logger
 
 	needsSandbox []atomic.Bool // for each program
+	lacksTold    sync.Map      // for each program and prepared form whose lack has been logged
 
 	mu       sync.Mutex
 	builds   []string   // the newest of each program, as last seen

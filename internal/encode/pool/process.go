@@ -12,9 +12,9 @@ import (
 
 	"github.com/wick-cluster/wick/internal/encode"
 	"github.com/wick-cluster/wick/internal/encode/child"
-	"github.com/wick-cluster/wick/internal/encode/source"
 	"github.com/wick-cluster/wick/internal/encode/wire"
 	"github.com/wick-cluster/wick/internal/media"
+	"github.com/wick-cluster/wick/internal/source"
 )
 
 // Program is the name of the encoder.
@@ -47,6 +47,9 @@ type process struct {
 	conn   *wire.Conn
 	builds []string // oldest first
 	buffer []byte
+	// prepared lists the builds of the prepared forms that it has been found to make.
+	prepared   []string
+	knowsForms bool
 	// confined says that it is in a sandbox, its own or the node's. Only then may it see a source.
 	confined bool
 
@@ -91,12 +94,15 @@ func start(group *child.Group, name string, inSandbox bool) (*process, error) {
 		return nil, err
 	}
 	p.builds = append([]string{greeting.Hello.Build}, greeting.Hello.Newer...)
+	p.knowsForms = greeting.Hello.KnowsForms
 	p.confined = inSandbox || greeting.Hello.Confined
 	return p, nil
 }
 
 // has reports whether the process makes the titles of a build.
-func (p *process) has(build string) bool { return slices.Contains(p.builds, build) }
+func (p *process) has(build string) bool {
+	return slices.Contains(p.builds, build) || slices.Contains(p.prepared, build)
+}
 
 func (p *process) ended() bool {
 	select {

@@ -140,19 +140,19 @@ func TestChangedSourceIsNeverMixedIn(t *testing.T) {
 		require.NoError(t, os.WriteFile(path, data, 0o600))
 		require.NoError(t, os.Chtimes(path, time.Time{}, info.ModTime()))
 	}
-	refused := func(cause string) {
+	refused := func(kind error, cause string) {
 		t.Helper()
 		_, err := tryPart(e, plan, media.Key{}, 0)
-		require.ErrorIs(t, err, encode.ErrSource)
+		require.ErrorIs(t, err, kind)
 		require.ErrorContains(t, err, cause)
 	}
 
 	edited := contents(t, path)
 	edited[len(edited)/2]++
 	restore(edited)
-	refused("has changed")
+	refused(encode.ErrSource, "has changed")
 	require.NoError(t, os.Remove(path))
-	refused("no such file")
+	refused(encode.ErrSourceUnavailable, "no such file")
 
 	restore(original)
 	require.Equal(t, before, segment(t, e, plan, media.Key{}))

@@ -14,12 +14,12 @@ import (
 
 	"github.com/wick-cluster/wick/internal/encode/pool"
 	"github.com/wick-cluster/wick/internal/encode/recipe"
-	"github.com/wick-cluster/wick/internal/encode/source"
 	"github.com/wick-cluster/wick/internal/media"
 	"github.com/wick-cluster/wick/internal/need"
 	"github.com/wick-cluster/wick/internal/serve/dash"
 	"github.com/wick-cluster/wick/internal/serve/hls"
 	"github.com/wick-cluster/wick/internal/serve/offer"
+	"github.com/wick-cluster/wick/internal/source"
 )
 
 // debian12 is the release of libavcodec whose bytes are recorded here.

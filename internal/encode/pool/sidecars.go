@@ -14,11 +14,11 @@ import (
 
 	"github.com/wick-cluster/wick/internal/encode"
 	"github.com/wick-cluster/wick/internal/encode/child"
-	"github.com/wick-cluster/wick/internal/encode/engine/cue"
 	"github.com/wick-cluster/wick/internal/encode/recipe"
-	"github.com/wick-cluster/wick/internal/encode/source"
 	"github.com/wick-cluster/wick/internal/encode/wire"
+	"github.com/wick-cluster/wick/internal/engine/cue"
 	"github.com/wick-cluster/wick/internal/media"
+	"github.com/wick-cluster/wick/internal/source"
 )
 
 // A small sidecar is parsed for each segment. A large one is parsed once, and the node cuts segments from its
@@ -156,7 +156,7 @@ func (e *Encoder) do(group *child.Group, s *source.Source, p encode.Part, job *w
 		return nil, err
 	}
 	if p.Key.Rendition.Kind() != media.Subtitles {
-		return e.pool.do(group, p.Plan.Build, s, job)
+		return e.pool.do(group, p.Plan.BuildFor(p.Key.Rendition), s, job)
 	}
 	track := &r.Subtitles[n]
 	if track.Format == recipe.WholeFile {
@@ -165,19 +165,32 @@ func (e *Encoder) do(group *child.Group, s *source.Source, p encode.Part, job *w
 	if track.Sidecar == "" {
 		return e.pool.do(group, p.Plan.Build, s, job)
 	}
-	result, err := e.cut(group, s, p, *job, source.SidecarLocation{Name: track.Sidecar})
+	var failure error
+	for _, n := range s.Copies() {
+		result, err := e.cutNear(group, s, p, job, source.SidecarLocation{Name: track.Sidecar, Copy: n})
+		if !errors.Is(err, encode.ErrSource) && !errors.Is(err, encode.ErrSourceUnavailable) {
+			return result, err
+		}
+		failure = source.Milder(failure, err, n == 0)
+	}
+	return nil, failure
+}
+
+// cutNear is cut for a sidecar that may have been renamed or overwritten.
+func (e *Encoder) cutNear(group *child.Group, s *source.Source, p encode.Part, job *wire.Job, expected source.SidecarLocation) (*wire.Result, error) {
+	result, err := e.cut(group, s, p, *job, expected)
 	if !errors.Is(err, encode.ErrSource) {
 		return result, err
 	}
 	// A track knows its file by its cues, so any file that has them will do.
-	others, unlisted := s.OtherPlaces(track.Sidecar)
+	others, unlisted := s.OtherPlaces(expected)
 	for _, place := range others {
 		if result, err := e.cut(group, s, p, *job, place); !errors.Is(err, encode.ErrSource) {
 			return result, err
 		}
 	}
 	if errors.Is(err, errNotice) {
-		return nil, fmt.Errorf("%w: the %s file beside it: %s", encode.ErrSourceUnavailable, track.Sidecar, err.Error())
+		return nil, fmt.Errorf("%w: the %s file beside it: %s", encode.ErrSourceUnavailable, expected.Name, err.Error())
 	}
 	return nil, cmp.Or(unlisted, err)
 }
@@ -242,7 +255,10 @@ func (e *Encoder) cut(group *child.Group, s *source.Source, p encode.Part, job w
 	if !ok {
 		return result, err
 	}
-	span := p.Plan.Segment(p.Key.Index)
-	segment := whole.cues.Segment(p.Plan.Time(span.First), p.Plan.Time(span.First+span.Count))
-	return &wire.Result{Outputs: []wire.Output{{Rendition: job.Goals[0].Rendition, First: span.First, Text: segment}}}, whole.err
+	r, err := recipe.Of(p.Plan)
+	if err != nil {
+		return nil, err
+	}
+	segment := whole.cues.Segment(cue.WindowOf(p.Plan, p.Key.Index, r.Rules().Stitchable))
+	return &wire.Result{Outputs: []wire.Output{{Rendition: job.Goals[0].Rendition, First: p.Plan.Segment(p.Key.Index).First, Text: segment}}}, whole.err
 }

@@ -17,10 +17,10 @@ import (
 
 	"github.com/wick-cluster/wick/internal/bucket/buckettest"
 	"github.com/wick-cluster/wick/internal/encode"
-	"github.com/wick-cluster/wick/internal/encode/engine/cue"
 	"github.com/wick-cluster/wick/internal/encode/pool"
 	"github.com/wick-cluster/wick/internal/encode/recipe"
 	"github.com/wick-cluster/wick/internal/encode/videotest"
+	"github.com/wick-cluster/wick/internal/engine/cue"
 	"github.com/wick-cluster/wick/internal/media"
 )
 
@@ -229,5 +229,22 @@ func TestLargeSidecarIsParsedOnce(t *testing.T) {
 			require.ErrorContains(t, err, "has changed")
 		}
 		assert.Equal(t, 2, len(contents(t, tapped+".jobs"))/size, "nor is a changed file parsed for each")
+	}
+}
+
+func TestASidecarIsSoughtBesideEveryLocationOfItsMaster(t *testing.T) {
+	t.Parallel()
+	e := newEncoder(t)
+	var plans []media.Plan
+	for _, sidecars := range []map[string]string{{".en.srt": subRip}, {".en.srt": strings.ReplaceAll(subRip, "a", "e")}, nil, nil} {
+		plan, _, err := e.Probe(t.Context(), beside(t, sidecars))
+		require.NoError(t, err)
+		plans = append(plans, plan)
+	}
+	require.NoError(t, os.RemoveAll(filepath.Dir(plans[3].Source.Location)))
+	plan := plans[0]
+	for _, other := range plans[1:] {
+		plan.Source = new(plan.Source.With(other.Source, true))
+		assert.Equal(t, cuesBySegment, cues(t, e, &plan, 0), "with %d locations", len(plan.Source.Locations()))
 	}
 }

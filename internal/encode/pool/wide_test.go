@@ -37,6 +37,21 @@ func TestAStartsProcessGoesOnWithItsViewerAndIsReplaced(t *testing.T) {
 	require.Eventually(t, hasWide, time.Minute, 10*time.Millisecond)
 }
 
+// A node that restarts with real titles may warm its pool before it has tested its encoder.
+func TestAPoolThatIsWarmedBeforeItsTestGetsSpares(t *testing.T) {
+	t.Parallel()
+	e := pool.New(pool.Config{Programs: []string{program(t)}, Slots: 4})
+	t.Cleanup(func() { require.NoError(t, e.Close()) })
+	e.Warm()
+	_, err := e.Builds(t.Context())
+	require.NoError(t, err)
+	const beforeItsFirstSweep = 50 * time.Second
+	require.Eventually(t, func() bool {
+		wide, _ := e.Idle()
+		return wide == 1
+	}, beforeItsFirstSweep, 10*time.Millisecond)
+}
+
 func TestAStartDoesNotWaitForTheOneThreadThatBeganItsSegment(t *testing.T) {
 	t.Parallel()
 	encoder := videotest.Tamper(t, program(t))

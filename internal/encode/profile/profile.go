@@ -7,6 +7,8 @@ package profile
 import (
 	"fmt"
 	"regexp"
+
+	"github.com/wick-cluster/wick/internal/media"
 )
 
 // Standard is the name by which a catalogue asks for no profile.
@@ -25,6 +27,13 @@ type Profile struct {
 	StereoBitrate int    `cbor:"3,keyasint,omitempty"` // in bits a second, or 0 for the usual
 	// PassAC3 offers surround in AC-3 or E-AC-3 as it is, beside its AAC.
 	PassAC3 bool `cbor:"4,keyasint,omitempty"`
+}
+
+// Definition is a profile as the ledger holds it. A title's recipe has only the Profile.
+type Definition struct {
+	Profile
+	// Prepare, if set, has the forms in which idle cores make the ladders of its titles.
+	Prepare *media.Forms `cbor:"20,keyasint,omitempty"`
 }
 
 // Ladder reads the profile's rungs.

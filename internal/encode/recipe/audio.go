@@ -34,10 +34,7 @@ type Audio struct {
 	Dolby *Dolby `cbor:"6,keyasint,omitempty"`
 	// Copied is set if the one feed's own frames of AAC are served. They are these of the title's.
 	Copied *FrameRange `cbor:"7,keyasint,omitempty"`
-	// Language and Role are what a dub's file says of the track, whatever an operator calls it. A corrected file's
-	// tracks are known by them. Recipes up to 8 lack them.
-	Language string     `cbor:"90,keyasint,omitempty"`
-	Role     media.Role `cbor:"91,keyasint,omitempty"`
+	// The keys 90 and 91 are taken: recipe 9 has a dub's language and role under them.
 }
 
 // IsWholeProgramme reports whether one of a plan's tracks is audio that is fit to play unasked.
@@ -188,11 +185,11 @@ func (s *Audio) Config() []byte { return []byte{0x11, 0x80 | byte(s.Channels())<
 
 // AudioFrames gives the AAC frames of a segment: those that start within it, and never none.
 func AudioFrames(plan *media.Plan, index uint32) (first, count int64) {
-	return framesStartingIn(plan, index, AudioFrame, 0)
+	return FramesStartingIn(plan, index, AudioFrame, 0)
 }
 
-// framesStartingIn is AudioFrames for frames of any size, the first of which starts at the sample numbered phase.
-func framesStartingIn(plan *media.Plan, index uint32, size, phase int64) (first, count int64) {
+// FramesStartingIn is AudioFrames for frames of any size, the first of which starts at the sample numbered phase.
+func FramesStartingIn(plan *media.Plan, index uint32, size, phase int64) (first, count int64) {
 	starting := func(frame uint32) int64 {
 		unit := int64(plan.Timescale) * size
 		return (int64(frame)*int64(plan.FrameTicks)*AudioRate - phase*int64(plan.Timescale) + unit - 1) / unit

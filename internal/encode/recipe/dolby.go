@@ -21,5 +21,5 @@ type Dolby struct {
 
 // Frames gives those of a segment: the ones that start within it, and never none.
 func (d *Dolby) Frames(plan *media.Plan, index uint32) (first, count int64) {
-	return framesStartingIn(plan, index, DolbyFrame, d.Phase)
+	return FramesStartingIn(plan, index, DolbyFrame, d.Phase)
 }

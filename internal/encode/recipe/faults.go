@@ -53,6 +53,9 @@ var faults = []struct {
 		isUneven := t.recipe.Master.Skipped > 0 || len(t.title.Cues) > 0 || !t.recipe.Video.Regular
 		return t.Rendition == media.RLite && isUneven
 	}},
+	{10, "subtitles and thumbnails out of step after a stitched advertisement", func(t madeTrack) bool {
+		return t.Rendition.Kind() != media.Audio && len(t.title.Cues) > 0
+	}},
 }
 
 // Faults names what is likely to be wrong with a title, because an earlier recipe made it.

@@ -49,7 +49,6 @@ func (r *Recipe) only(track media.Rendition) *Recipe {
 	switch track.Kind() {
 	case media.Audio:
 		own.AudioTracks = []Audio{r.AudioTracks[n]}
-		own.AudioTracks[0].Language, own.AudioTracks[0].Role = "", media.Main
 	case media.Subtitles:
 		own.Subtitles = r.Subtitles[n : n+1]
 	case media.Video:

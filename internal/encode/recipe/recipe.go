@@ -25,7 +25,7 @@ import (
 // An import writes the newest version, but the engine follows every version from Oldest on, and a
 // title's segments, init segments and variants never change. So new behaviour is a new field, whose
 // zero value asks for the old, or else a new row of Rules.
-const Version = 9
+const Version = 10
 
 // Oldest is the lowest version that Of reads.
 const Oldest = 2

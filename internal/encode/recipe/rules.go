@@ -11,18 +11,24 @@ type Rules struct {
 	Declared bool
 	// KeepsMatrices says that a picture of MPEG-2 which loads a quantizer matrix always goes to the decoder.
 	KeepsMatrices bool
+	// Stitchable says that subtitles and stills stay in step when an advertisement is stitched in: a cue is split at an
+	// ad break, and the playlists of stills begin an entry there.
+	Stitchable bool
+	// ExactPlaylists says that its playlists are as offer.Offer.Exact describes.
+	ExactPlaylists bool
 }
 
 // rules has a row for each version. None may change once it is released.
 var rules = [Version + 1]Rules{
-	2: {Decoding: Trusting, Cues: NearbyCues, Ending: Overhanging},
-	3: {Decoding: Trusting, Cues: ListedCues, Ending: Overhanging, Declared: true},
-	4: {Decoding: Wary, Cues: TimedCues, Ending: Flush, Declared: true},
-	5: {Decoding: Wary, Scaler: OwnScaler, Cues: ComposedCues, Ending: Flush, Declared: true},
-	6: {Decoding: Wary, Scaler: OwnScaler, Cues: ComposedCues, Ending: Flush, Declared: true},
-	7: {Decoding: Wary, Scaler: OwnScaler, Cues: WholeCues, Ending: Flush, Declared: true, KeepsMatrices: true},
-	8: {Decoding: Wary, Scaler: OwnScaler, Cues: PaintedCues, Ending: Flush, Declared: true, KeepsMatrices: true},
-	9: {Decoding: Wary, Scaler: OwnScaler, Cues: CorrectedCues, Ending: Flush, Declared: true, KeepsMatrices: true},
+	2:  {Decoding: Trusting, Cues: NearbyCues, Ending: Overhanging},
+	3:  {Decoding: Trusting, Cues: ListedCues, Ending: Overhanging, Declared: true},
+	4:  {Decoding: Wary, Cues: TimedCues, Ending: Flush, Declared: true},
+	5:  {Decoding: Wary, Scaler: OwnScaler, Cues: ComposedCues, Ending: Flush, Declared: true},
+	6:  {Decoding: Wary, Scaler: OwnScaler, Cues: ComposedCues, Ending: Flush, Declared: true},
+	7:  {Decoding: Wary, Scaler: OwnScaler, Cues: WholeCues, Ending: Flush, Declared: true, KeepsMatrices: true},
+	8:  {Decoding: Wary, Scaler: OwnScaler, Cues: PaintedCues, Ending: Flush, Declared: true, KeepsMatrices: true},
+	9:  {Decoding: Wary, Scaler: OwnScaler, Cues: CorrectedCues, Ending: Flush, Declared: true, KeepsMatrices: true},
+	10: {Decoding: Wary, Scaler: OwnScaler, Cues: CorrectedCues, Ending: Flush, Declared: true, KeepsMatrices: true, Stitchable: true, ExactPlaylists: true},
 }
 
 // Rules gives those of the recipe's version.

@@ -39,6 +39,8 @@ type Method struct {
 	Quick bool `cbor:"21,keyasint,omitempty"`
 	// Unfiltered decodes the source with no loop filter at all. Its pictures then drift until the next keyframe.
 	Unfiltered bool `cbor:"22,keyasint,omitempty"`
+	// IFramePeak, if set, is the bits a second that the rung's I-frames for trick play keep to.
+	IFramePeak int `cbor:"24,keyasint,omitempty"`
 }
 
 // Stride is for how many of the title's frames each of the rung's pictures lasts. A part's last may last fewer.

@@ -39,10 +39,13 @@ type descriptor struct {
 }
 
 // delegate has the broker at a socket make some calls for this thread, and for the program that it becomes.
-// It does nothing where no broker can work, or a container's runtime has taken the only listener.
+// It fails where no broker can work, or a container's runtime has taken the only listener.
 func delegate(socket int, names []string) error {
-	if len(names) == 0 || !hasSeccomp() || !brokerCanWork() {
+	if len(names) == 0 {
 		return nil
+	}
+	if !hasSeccomp() || !brokerCanWork() {
+		return errUnconfined
 	}
 	processor, err := arch.GetInfo("")
 	if err != nil {
@@ -65,8 +68,11 @@ func delegate(socket int, names []string) error {
 	if errno == 0 {
 		return unix.Sendmsg(socket, []byte{0}, unix.UnixRights(int(l)), nil, 0) // exec closes this process's copy
 	}
-	return nil
+	return errUnconfined
 }
+
+var errUnconfined = errors.New(`this kernel has neither Landlock nor a free seccomp listener to confine so old an encoder: ` +
+	`upgrade Linux, or import its titles with "--replace --reencode"`)
 
 // brokerCanWork reports whether a parent may read its child's memory, and give it descriptors, as from Linux 5.9.
 func brokerCanWork() bool {

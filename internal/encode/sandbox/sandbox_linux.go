@@ -72,7 +72,7 @@ func become(argv []string, port uint16, brokerSocket int) error {
 		rules = append(rules, landlock.ConnectTCP(port))
 		calls = append(calls, connecting()...)
 	}
-	if err := delegate(brokerSocket, beyondLandlock()); err != nil {
+	if err := delegate(brokerSocket, beyondLandlock(port != 0)); err != nil {
 		return err
 	}
 	if err := restrictThread(rules); err != nil {
@@ -84,14 +84,14 @@ func become(argv []string, port uint16, brokerSocket int) error {
 	return unix.Exec(argv[0], argv, os.Environ())
 }
 
-// beyondLandlock names the calls that this kernel's Landlock does not check.
-func beyondLandlock() []string {
+// beyondLandlock names the calls that this kernel's Landlock does not check. A program with no port can't connect at all.
+func beyondLandlock(connects bool) []string {
 	const firstWithPorts = 4
 	version, err := llsyscall.LandlockGetABIVersion()
 	switch {
 	case err != nil:
 		return []string{"open", "openat", "connect"}
-	case version < firstWithPorts:
+	case connects && version < firstWithPorts:
 		return []string{"connect"}
 	}
 	return nil

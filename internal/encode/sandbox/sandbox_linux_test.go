@@ -16,7 +16,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wick-cluster/wick/internal/encode/sandbox"
-	"github.com/wick-cluster/wick/internal/known"
 	"github.com/wick-cluster/wick/internal/need"
 )
 
@@ -130,12 +129,16 @@ func TestAConfinedProgramReachesOnlyItsSourceWithoutLandlock(t *testing.T) {
 func TestAnOldEncoderReadsNoFileOnAKernelWithoutABroker(t *testing.T) {
 	t.Parallel()
 	olderKernel := "#include <sys/personality.h>" + strings.Replace(oldKernel, "return execv", "personality(UNAME26); return execv", 1)
-	can := powers(t, func(cmd *exec.Cmd, _ uint16) {
-		withoutLandlock(t, cmd, 0)
-		cmd.Path = compile(t, olderKernel)
-	})
-	require.Subset(t, []string{"read"}, can)
-	known.Bug(t, `should not contain "read"`, func(t require.TestingT) { require.NotContains(t, can, "read") })
+	program := compile(t, prier)
+	cmd := exec.Command(program, program, fmt.Sprint(listen(t)), fmt.Sprint(listen(t)))
+	withoutLandlock(t, cmd, 0)
+	cmd.Path = compile(t, olderKernel)
+	var complaint strings.Builder
+	cmd.Stderr = &complaint
+	can, err := cmd.Output()
+	require.Error(t, err, "it is not started")
+	assert.Empty(t, can)
+	assert.Contains(t, complaint.String(), "--replace --reencode")
 }
 
 func TestFFmpegReadsItsSourceWithoutLandlock(t *testing.T) {

@@ -27,7 +27,14 @@ const inlineChunks = 8
 func Child(in io.Reader, out io.Writer) error {
 	signal.Ignore(os.Interrupt) // a terminal's Ctrl-C is for the node, which then closes in
 	runtime.GOMAXPROCS(1)       // raised as threads are needed
-	b := &burner{out: out, runs: map[uint64]*run{}}
+	b := newBurner(out)
+	b.ownsProcess = true
+	return b.obey(in)
+}
+
+func newBurner(out io.Writer) *burner { return &burner{out: out, runs: map[uint64]*run{}} }
+
+func (b *burner) obey(in io.Reader) error {
 	orders, lowered := bufio.NewReader(in), false
 	for {
 		var o order
@@ -39,7 +46,7 @@ func Child(in io.Reader, out io.Writer) error {
 		if o.Width > media.MaxWidth || o.Threads > o.Width {
 			return fmt.Errorf("read order: %d threads on %d slots", o.Threads, o.Width)
 		}
-		if o.Background != 0 && !lowered {
+		if b.ownsProcess && o.Background != 0 && !lowered {
 			if err := lowerPriority(); err != nil {
 				return fmt.Errorf("lower priority: %w", err)
 			}
@@ -55,6 +62,8 @@ func Child(in io.Reader, out io.Writer) error {
 
 // burner is the state of a child process.
 type burner struct {
+	ownsProcess bool // so it may set the priority and the number of threads
+
 	out     io.Writer
 	threads atomic.Int64
 	spin    atomic.Uint64
@@ -84,7 +93,7 @@ func (b *burner) start(o order) {
 		return
 	}
 	// With a processor to spare, the next order never waits for Go to preempt a burning thread.
-	if need := int(b.threads.Add(int64(o.Threads))) + 1; need > runtime.GOMAXPROCS(0) {
+	if need := int(b.threads.Add(int64(o.Threads))) + 1; b.ownsProcess && need > runtime.GOMAXPROCS(0) {
 		runtime.GOMAXPROCS(2 * need)
 	}
 	for range o.Threads {

@@ -102,7 +102,7 @@ func (p *process) send(o order) {
 // live runs the child until it dies or is killed, and says why it ended.
 func (s *supervisor) live(p *process, killed <-chan struct{}) error {
 	if len(s.command) == 0 {
-		return errors.New("no command is configured")
+		return s.liveInProcess(p, killed)
 	}
 	cmd := exec.Command(s.command[0], s.command[1:]...)
 	cmd.Stderr = os.Stderr

@@ -63,7 +63,7 @@ func isFragment(b []byte, sequence uint32) bool {
 
 // codeFrames gives the slice of each frame as a NAL unit.
 func codeFrames(p encode.Part, span media.Span) [][]byte {
-	f := formats[p.Key.Rendition]
+	f := formats[p.Key.Rendition.Quick()]
 	room := f.columns() * f.rows() // a key frame takes a little under a byte a macroblock
 	w := &bitWriter{bytes: make([]byte, 0, room)}
 	units := make([]byte, 0, room+16*int(span.Count))

@@ -1,5 +1,7 @@
 // Package standin is the encoder for titles that have no source. It burns the CPU time of a fixed
 // price list in child processes, and makes real H.264 that shows the title's id and a clock.
+//
+// It imitates a prepared form by its price and its bitrate alone: the pictures are H.264 in all of them.
 package standin
 
 import (
@@ -17,7 +19,7 @@ import (
 
 // Config configures an Encoder.
 type Config struct {
-	Command []string // the argv of a process that runs Child on its standard input and output
+	Command []string // the argv of a process that runs Child on its standard input and output; if empty, goroutines do its work
 	Log     *slog.Logger
 }
 
@@ -54,8 +56,8 @@ func (e *Encoder) Variant(plan *media.Plan, r media.Rendition) (media.Variant, e
 	if r.Kind() == media.Audio {
 		return audioVariant(), nil
 	}
-	f := formats[r]
-	average := max(paddedBitrate(plan, r), bareBitrates()[r])
+	f := formats[r.Quick()]
+	average := max(paddedBitrate(plan, r), bareBitrates()[r.Quick()])
 	return media.Variant{
 		Width: f.width, Height: f.height, Codecs: f.track(plan).Codec(), Timescale: plan.Timescale, FrameRate: plan.FrameRate(),
 		Bandwidth: average + average/20, AverageBandwidth: average,
@@ -70,7 +72,7 @@ func (e *Encoder) Init(plan *media.Plan, r media.Rendition) ([]byte, error) {
 	if r.Kind() == media.Audio {
 		return audioHeader.CMAF(), nil
 	}
-	return fmp4.Init(formats[r].track(plan), nil), nil
+	return fmp4.Init(formats[r.Quick()].track(plan), nil), nil
 }
 
 // Cost implements encode.Encoder. It is the price list, of which media.TimeAt makes a fifth serial.
@@ -145,7 +147,11 @@ func (e *Encoder) Builds(ctx context.Context) ([]string, error) {
 	if err != nil {
 		return nil, fmt.Errorf("test the stand-in encoder: %w", err)
 	}
-	return []string{media.StandInBuild}, nil
+	builds := []string{media.StandInBuild}
+	for _, form := range media.PreparedForms {
+		builds = append(builds, form.Build(media.StandInBuild))
+	}
+	return builds, nil
 }
 
 // Close implements encode.Encoder. Tasks that are burning fail.

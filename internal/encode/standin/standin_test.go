@@ -171,7 +171,7 @@ func TestJoinRefusesWrongParts(t *testing.T) {
 func TestBuilds(t *testing.T) {
 	builds, err := newEncoder(t).Builds(t.Context())
 	require.NoError(t, err)
-	assert.Equal(t, []string{media.StandInBuild}, builds)
+	assert.Equal(t, []string{"stand-in/1", "stand-in/1+h264", "stand-in/1+av1"}, builds)
 
 	for cause, command := range map[string][]string{
 		"no such file":  {"/no/such/encoder"},

@@ -13,8 +13,8 @@ import (
 	"github.com/wick-cluster/wick/internal/contain"
 	"github.com/wick-cluster/wick/internal/encode"
 	"github.com/wick-cluster/wick/internal/encode/child"
-	"github.com/wick-cluster/wick/internal/encode/source"
 	"github.com/wick-cluster/wick/internal/media"
+	"github.com/wick-cluster/wick/internal/source"
 )
 
 const (
@@ -201,7 +201,7 @@ func (t *task[T]) Progress() (p encode.Progress) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if t.group != nil {
-		p.Work = t.group.Used()
+		p.Work, p.Unused = t.group.Used(), t.group.Unused()
 	}
 	p.Waiting = t.source != nil && t.source.Waiting()
 	return p

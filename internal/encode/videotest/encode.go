@@ -18,7 +18,9 @@ import (
 var Wide = encode.Pace{Width: 4}
 
 // HasLibraries reports whether wick-encoder can be built on this machine.
-func HasLibraries() bool { return exec.Command("pkg-config", "libavfilter", "x264").Run() == nil }
+func HasLibraries() bool {
+	return exec.Command("pkg-config", "libavfilter", "x264", "SvtAv1Enc").Run() == nil
+}
 
 // BuildEncoder builds wick-encoder into a folder, with any further flags of "go build".
 // If TEST_ENCODER names one, such as a release's, that is tested instead.

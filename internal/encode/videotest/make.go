@@ -8,7 +8,6 @@ import (
 	"bytes"
 	"fmt"
 	"os/exec"
-	"path/filepath"
 	"strings"
 	"testing"
 
@@ -57,13 +56,11 @@ func Audio(rate int, seconds float64) string {
 // at spaces, say how to encode them.
 func Make(t testing.TB, name, options string, graphs ...string) string {
 	t.Helper()
-	path := filepath.Join(t.TempDir(), name)
 	var args []string
 	for _, graph := range graphs {
 		args = append(args, "-f", "lavfi", "-i", graph)
 	}
-	FFmpeg(t, append(append(args, strings.Fields(options)...), path)...)
-	return path
+	return Clip(t, name, append(args, strings.Fields(options)...)...)
 }
 
 // Ordinary writes an MP4 of H.264 at 30 frames a second with AAC.

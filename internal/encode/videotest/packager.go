@@ -17,6 +17,7 @@ import (
 // findPackager looks for shaka-packager's program in the node_modules of any folder above the test's.
 func findPackager(t testing.TB) string {
 	t.Helper()
+	need.FullRun(t, "it needs shaka-packager")
 	name := "packager-linux-" + strings.Replace(runtime.GOARCH, "amd64", "x64", 1)
 	folder, err := os.Getwd()
 	require.NoError(t, err)

@@ -29,7 +29,7 @@ const shim = `
 #include <x264.h>
 #define QUOTE(name) #name
 #define NAME(name) QUOTE(name)
-enum { CALLS = 256 };
+enum { CALLS = 256, TEST_HEIGHT = 196 }; // the height is that of the pictures with which an encoder tests itself
 static struct call { int height; _Atomic int status; } *calls; // shared with the runner
 static int bell[2];
 __attribute__((constructor)) static void start_runner(void) {
@@ -51,6 +51,9 @@ __attribute__((constructor)) static void start_runner(void) {
 }
 static int hook(int height) {
 	static _Atomic unsigned count;
+	// A hook takes several processes, which a busy machine would add to the start of each encoder.
+	if (getenv("UPGRADED")) return 2;
+	if (height == TEST_HEIGHT) return 0;
 	struct call *c = &calls[count++ % CALLS];
 	c->height = height, c->status = -1;
 	for (write(bell[1], &c, sizeof c); c->status < 0;) usleep(1000);
@@ -105,9 +108,7 @@ func Tamper(t testing.TB, program string) Tampered {
 	t.Helper()
 	e := Tampered{filepath.Join(t.TempDir(), "wick-encoder"), t}
 	Library(t, e.Path+".so", shim)
-	Script(t, e.Path, fmt.Sprintf(`HOOK=$(<"$0.which") LD_PRELOAD=$0.so exec %q "$@"`, program))
-	Script(t, e.Path+".upgraded", OtherBytes)
-	require.NoError(t, os.WriteFile(e.Path+".which", []byte(e.Path+".hook"), 0o600))
+	Script(t, e.Path, fmt.Sprintf(`[[ -e $0.upgraded ]] && export UPGRADED=1; HOOK=$0.hook LD_PRELOAD=$0.so exec %q "$@"`, program))
 	e.Misbehave(Behave)
 	return e
 }
@@ -120,13 +121,12 @@ func (e Tampered) Scalar() string {
 
 // Misbehave has every encode from now on do something, in running processes too. They still pass their own test.
 func (e Tampered) Misbehave(code string) {
-	const testHeight = 196
-	Script(e.t, e.Path+".hook", fmt.Sprintf("(($1 == %d)) && exit\nprintf $ENCODER >\"$0.run$$\"\n%s", testHeight, code))
+	Script(e.t, e.Path+".hook", "printf $ENCODER >\"$0.run$$\"\n"+code)
 }
 
 // Upgrade has processes that start from now on load an x264 that makes other bytes. The script stays as it was.
 func (e Tampered) Upgrade() {
-	require.NoError(e.t, os.WriteFile(e.Path+".which", []byte(e.Path+".upgraded"), 0o600))
+	require.NoError(e.t, os.WriteFile(e.Path+".upgraded", nil, 0o600))
 }
 
 // Encodes counts those that have begun so far.

@@ -17,9 +17,9 @@ import (
 	"github.com/fxamacker/cbor/v2"
 
 	"github.com/wick-cluster/wick/internal/codec"
-	"github.com/wick-cluster/wick/internal/encode/engine/cue"
 	"github.com/wick-cluster/wick/internal/encode/fmp4"
 	"github.com/wick-cluster/wick/internal/encode/recipe"
+	"github.com/wick-cluster/wick/internal/engine/cue"
 	"github.com/wick-cluster/wick/internal/media"
 )
 
@@ -52,6 +52,9 @@ type Job struct {
 	// Reserve, if set, is all that is asked: to touch so many bytes of heap, for later jobs.
 	Reserve int `cbor:"9,keyasint,omitempty"`
 
+	// TestsForm, if set, is all that is asked: to fail unless the process makes that prepared form.
+	TestsForm media.Form `cbor:"60,keyasint,omitempty"`
+
 	// Reads is the newest version of recipe that the node can read. Only a probe needs it.
 	Reads int `cbor:"10,keyasint,omitempty"`
 	// Options are those of a probe.
@@ -75,7 +78,7 @@ type Addition struct {
 	MustFit bool `cbor:"4,keyasint,omitempty"`
 }
 
-// Goal is a part of the job's segment.
+// Goal is a part of the job's segment. All of a job's are in one form.
 type Goal struct {
 	Rendition media.Rendition `cbor:"1,keyasint"`
 	Part      int             `cbor:"2,keyasint"`
@@ -109,6 +112,8 @@ type Hello struct {
 	Newer   []string `cbor:"3,keyasint,omitempty"` // for each later one, in order
 	// Confined says that the encoder has entered the sandbox. Those before release 0.5 must be started in one.
 	Confined bool `cbor:"4,keyasint,omitempty"`
+	// KnowsForms says that it heeds a job's TestsForm.
+	KnowsForms bool `cbor:"60,keyasint,omitempty"`
 }
 
 // Range is some bytes of the source.

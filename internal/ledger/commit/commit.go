@@ -76,8 +76,8 @@ func (c *Client) commitAnySize(ctx context.Context, cmd ledger.Command) (*ledger
 	if cmd.Repeatable() {
 		return c.commitWhole(ctx, cmd)
 	}
-	if len(cmd.Then) > 0 {
-		if err := c.ledger.AwaitVersion(ctx, cmd.Needs()); err != nil {
+	if !c.ledger.Admits(cmd) && len(cmd.Boots) == 0 {
+		if err := c.ledger.AwaitUpgrade(ctx); err != nil {
 			return nil, err
 		}
 	}
@@ -90,7 +90,7 @@ func (c *Client) commitAnySize(ctx context.Context, cmd ledger.Command) (*ledger
 		return nil, err
 	}
 	small := len(parts) == 1 && len(parts[0]) <= ledger.MaxPiece
-	if small || !c.ledger.Has(cmd.Needs()) {
+	if small {
 		return c.commitWhole(ctx, cmd)
 	}
 	return c.commitStaged(ctx, name, cmd.Once, parts)

@@ -61,7 +61,10 @@ func (v voter) Propose(ctx context.Context, _ []byte) (any, error) {
 func firstOfThree(t *testing.T, e *election) (first *Client) {
 	nets := peertest.New(t, 3)
 	for id := member.ID(3); id >= 1; id-- {
-		first = New(voter{e, id}, nets.Net(id), ledger.OpenMemory())
+		founded := ledger.OpenMemory()
+		_, err := founded.Apply(1, 1, ledger.Command{}.Encode())
+		require.NoError(t, err)
+		first = New(voter{e, id}, nets.Net(id), founded)
 	}
 	return first
 }

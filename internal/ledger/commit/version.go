@@ -23,7 +23,7 @@ func (c *Client) encode(ctx context.Context, cmd ledger.Command) ([]byte, error)
 	if data, err := c.ledger.Encode(cmd); err == nil {
 		return data, nil
 	}
-	if err := c.ledger.AwaitVersion(ctx, member.Newest); err != nil {
+	if err := c.ledger.AwaitUpgrade(ctx); err != nil {
 		return nil, err
 	}
 	return c.ledger.Encode(cmd)

@@ -57,7 +57,7 @@ func (k *Keeper) possibleHolders() []member.ID {
 func (k *Keeper) keepEndingLeases(ctx context.Context) {
 	for sleep.For(ctx, endEvery) {
 		if leader, _ := k.Consensus.Leader(); leader == k.Self {
-			_ = errors.Join(k.endLeases(ctx), k.endLostLeases(ctx)) // they are tried again
+			_ = errors.Join(k.endLeases(ctx), k.endLostLeases(ctx), k.endUnknownLeases(ctx)) // they are tried again
 		}
 	}
 }

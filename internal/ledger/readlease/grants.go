@@ -14,7 +14,6 @@ var (
 	errNotLeader    = errors.New("this node does not lead")
 	errOtherHistory = errors.New("the leader follows another history")
 	errNotMember    = errors.New("only a member gets a read lease")
-	errUpgrading    = errors.New("the leader has not seen the cluster's version rise yet")
 )
 
 // grants is what a leader knows of the leases that may be running.
@@ -32,29 +31,21 @@ type grants struct {
 type grant struct {
 	process uint64
 	askedAt time.Time // or later
-	// end is when it is over, however the length rises later. It is zero for a program from before
-	// cluster version 8, which lengthens the lease that it has.
+	// end is when it is over, however the length rises later.
 	end time.Time
 }
 
 // withDrift allows for clocks that run at different rates.
 func withDrift(length time.Duration) time.Duration { return length + length/100 }
 
-// newGrant is for a lease that was just asked for. Its length is zero if it has no fixed one.
+// newGrant is for a lease that was just asked for.
 func newGrant(process uint64, length time.Duration) grant {
-	g := grant{process: process, askedAt: time.Now()}
-	if length > 0 {
-		g.end = g.askedAt.Add(withDrift(length))
-	}
-	return g
+	now := time.Now()
+	return grant{process: process, askedAt: now, end: now.Add(withDrift(length))}
 }
 
 func (g grant) left(longest time.Duration) time.Duration {
-	left := longest - time.Since(g.askedAt)
-	if g.end.IsZero() {
-		return left
-	}
-	return min(left, time.Until(g.end))
+	return min(longest-time.Since(g.askedAt), time.Until(g.end))
 }
 
 func (g *grants) hasBegun(epoch member.Epoch) bool {
@@ -94,7 +85,7 @@ func (g *grants) add(to holder) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	next := newGrant(to.Process, to.Length)
-	if earlier := g.byNode[to.Node].end; !next.end.IsZero() && earlier.After(next.end) {
+	if earlier := g.byNode[to.Node].end; earlier.After(next.end) {
 		next.end = earlier // this request may be an old one that was delayed
 	}
 	g.byNode[to.Node], g.asked[to.Node] = next, true
@@ -135,19 +126,12 @@ func (k *Keeper) leading(ctx context.Context) (member.Epoch, error) {
 	if leader != k.Self {
 		return 0, errNotLeader
 	}
-	if k.upgrading() {
-		return 0, errUpgrading
-	}
 	if !k.grants.hasBegun(epoch) {
 		// A new leader may not have applied the last changes of the members yet.
 		if err := k.confirmLeading(ctx, epoch); err != nil {
 			return 0, err
 		}
-		var length time.Duration
-		if k.Ledger.Has(member.Version8) {
-			length = k.length().Longest()
-		}
-		k.grants.begin(epoch, k.possibleHolders(), length)
+		k.grants.begin(epoch, k.possibleHolders(), k.length().Longest())
 	}
 	return epoch, nil
 }

@@ -8,12 +8,16 @@ import (
 	"time"
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
+	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/sleep"
 )
 
 const (
 	// renewEvery is the usual time between two renewals. A short lease is renewed five times in its length.
 	renewEvery = 2 * time.Second
+	// slowestRenewal is how long a node that holds a lease waits for the next. A bare majority answers at the pace of
+	// its slowest node, and a renewal that kept giving up would let every lease run out under a leader in office.
+	slowestRenewal = 10 * time.Second
 	// releaseTimeout is how long a node that stops tries to tell the leader.
 	releaseTimeout = 250 * time.Millisecond
 	// checkEvery is how soon a node notices a new leader, or that it has woken from a pause.
@@ -135,23 +139,28 @@ func (k *Keeper) renew(ctx context.Context) error {
 	if !k.awaitApplied(ctx, decided) {
 		return ctx.Err()
 	}
+	if k.Ledger.TooOld() { // the node may answer nothing from it
+		return ledger.ErrUpgrading
+	}
 	k.lease.Store(next)
 	return nil
 }
 
 // askForLease returns the index that the node must apply before the lease counts.
 func (k *Keeper) askForLease(ctx context.Context, next *lease) (member.LogIndex, error) {
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
-	defer cancel()
-	if k.upgrading() {
-		if err := k.Consensus.Barrier(ctx); err != nil {
-			return 0, err
-		}
-		// If the barrier has raised the version, the leader expects to know of every lease from now on.
-		if k.upgrading() {
-			return 0, nil
-		}
+	patience := callTimeout
+	if k.Left() > 0 {
+		patience = min(max(callTimeout, k.length().Current/3), slowestRenewal)
 	}
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	go func() { // a leader that has been replaced may never answer
+		for live := sleep.For(ctx, callTimeout); live; live = sleep.For(ctx, checkEvery) {
+			if leader, epoch := k.Consensus.Leader(); leader != next.leader || epoch != next.epoch {
+				cancel()
+			}
+		}
+	}()
 	asker := k.asHolder()
 	asker.Length = time.Duration(next.length.Load())
 	return k.reach(next.leader).grant(ctx, asker)
@@ -160,7 +169,7 @@ func (k *Keeper) askForLease(ctx context.Context, next *lease) (member.LogIndex,
 // release spares later takedowns the wait for a node that has stopped.
 func (k *Keeper) release() {
 	held := k.lease.Swap(nil)
-	if held == nil || k.upgrading() {
+	if held == nil {
 		return
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), releaseTimeout)

@@ -19,7 +19,8 @@ package readlease
 import (
 	"context"
 	"math/rand/v2"
-	"reflect"
+	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -90,16 +91,14 @@ func newKeeper(cfg Config, dial func(member.ID) remote) *Keeper {
 
 func (k *Keeper) followDecisions() {
 	prefixes := append([]string{ledger.ReadLease}, k.Credentials...)
-	settings := k.Ledger.SettingsUnder(prefixes...)
+	isDecision := func(s ledger.Setting) bool {
+		return slices.ContainsFunc(prefixes, func(prefix string) bool { return strings.HasPrefix(s.Name, prefix) })
+	}
 	k.Ledger.Watch(func(change ledger.Change) {
-		decides := change.Catalog || change.Restored
 		if change.Settings || change.Restored {
-			before := settings
-			settings = k.Ledger.SettingsUnder(prefixes...)
 			k.adoptLength(LengthIn(k.Ledger))
-			decides = decides || !reflect.DeepEqual(before, settings)
 		}
-		if decides {
+		if change.Catalog || change.Restored || slices.ContainsFunc(change.Altered, isDecision) {
 			k.noteDecision(change.Index)
 		}
 	})
@@ -120,12 +119,6 @@ func (k *Keeper) decided() member.LogIndex {
 	defer k.decisionMu.Unlock()
 	return k.lastDecision
 }
-
-// upgrading reports whether some member may run release 0.4, which neither holds nor grants leases.
-// Until the cluster's version rises, a plain barrier renews a lease, and the leader knows of none.
-func (k *Keeper) upgrading() bool { return !k.Ledger.Has(member.Version5) }
-
-func (k *Keeper) holdsLeases(id member.ID) bool { return k.Ledger.Reads(id) >= member.Version5 }
 
 // awaitApplied reports whether the ledger reaches an index before ctx ends.
 func (k *Keeper) awaitApplied(ctx context.Context, index member.LogIndex) bool {

@@ -40,9 +40,10 @@ type node struct {
 	stop func()
 
 	// The cluster's mutex guards these.
-	cutOff bool
-	stuck  bool          // its ledger applies nothing
-	delay  time.Duration // of the answers to its calls
+	cutOff       bool
+	stuck        bool          // its ledger applies nothing
+	delay        time.Duration // of the answers to its calls
+	barrierTakes time.Duration
 	// A node that is cut off goes on believing in the last leader that it knew.
 	knownLeader member.ID
 	knownEpoch  member.Epoch
@@ -66,8 +67,10 @@ func simulate(t *testing.T, version member.Version, test func(t *testing.T, c *c
 			c.members = append(c.members, member.Member{ID: id})
 		}
 		c.append(firstEntry(t))
-		if version == member.Newest {
-			c.raiseVersion()
+		if version >= member.Previous {
+			rise := ledger.Command{}.Encode()
+			rise[len("wl")] = byte(version)
+			c.append(rise)
 			for id, n := range c.nodes {
 				c.commit(n.Ledger.NoteBoot(id, 1))
 			}
@@ -138,7 +141,7 @@ func firstEntry(t *testing.T) []byte {
 	require.NoError(t, err)
 	entry, err := cbor.Marshal(legacy.Changes{Titles: []legacy.TitleRow{row}, Shapes: [][]byte{shape}})
 	require.NoError(t, err)
-	return append([]byte{'w', 'l', byte(member.Previous)}, entry...)
+	return append([]byte{'w', 'l', byte(member.Version4)}, entry...)
 }
 
 func (c *cluster) cut(id member.ID) { c.change(func() { c.nodes[id].cutOff = true }) }
@@ -149,7 +152,7 @@ func (c *cluster) elect(id member.ID) { c.change(func() { c.leader, c.epoch = id
 func (c *cluster) takeDown(cmd ledger.Command) time.Duration {
 	began := time.Now()
 	index := c.commit(cmd)
-	_, err := c.nodes[2].AwaitTakedown(c.t.Context())
+	err := c.nodes[2].AwaitTakedown(c.t.Context())
 	require.NoError(c.t, err)
 	c.requireHolds(index)
 	return time.Since(began)
@@ -166,6 +169,12 @@ func (c *cluster) requireHolds(index member.LogIndex) {
 func (n *node) serves() bool { return n.Await(context.Background(), time.Now()) }
 
 func (n *node) Barrier(ctx context.Context) error {
+	n.mu.Lock()
+	takes := n.barrierTakes
+	n.mu.Unlock()
+	if takes > 0 && !sleep.For(ctx, takes) {
+		return ctx.Err()
+	}
 	for {
 		n.mu.Lock()
 		passes := !n.cutOff && !n.nodes[n.leader].cutOff && int(n.Ledger.Applied()) == len(n.log)
@@ -384,20 +393,12 @@ func TestATakedownWaitsForALongLeaseThatWasSinceShortened(t *testing.T) {
 	})
 }
 
-func TestDuringAnUpgradeATakedownOutwaitsNewNodesAndNamesOldOnes(t *testing.T) {
+func TestDuringAnUpgradeATakedownOutwaitsANodeThatIsCutOff(t *testing.T) {
 	simulate(t, member.Previous, func(t *testing.T, c *cluster) {
-		for _, id := range []member.ID{1, 2, 3, 4} {
-			c.commit(c.nodes[id].Ledger.NoteBoot(id, 1))
-		}
-		c.nodes[5].stop() // it stands for a node that holds no leases
 		c.cut(4)
-		c.cut(5)
 		require.True(t, c.nodes[4].serves())
-		index := c.commit(withdrawal)
-		unconfirmed, err := c.nodes[2].AwaitTakedown(t.Context())
-		require.NoError(t, err)
-		require.Equal(t, []member.ID{5}, unconfirmed)
-		c.requireHolds(index)
+		require.Positive(t, c.takeDown(withdrawal))
+		require.Equal(t, member.Previous, c.nodes[2].Ledger.Version())
 	})
 }
 
@@ -406,6 +407,16 @@ func TestALeaseFromBeforeTheVersionRoseIsWaitedFor(t *testing.T) {
 		c.cut(5)
 		c.raiseVersion()
 		require.Positive(t, c.takeDown(withdrawal))
+	})
+}
+
+func TestNoNodeAnswersFromALedgerOlderThanTheLastRelease(t *testing.T) {
+	simulate(t, member.Version4, func(t *testing.T, c *cluster) {
+		require.False(t, c.nodes[1].serves())
+		require.False(t, c.nodes[5].serves())
+		c.raiseVersion()
+		time.Sleep(tolerance)
+		require.True(t, c.nodes[5].serves())
 	})
 }
 
@@ -472,7 +483,7 @@ func TestATakedownWaitsForTheLoanOfAProcessThatWasKilled(t *testing.T) {
 		config.BehindProxy = true
 		successor := newKeeper(config, c.nodes[4].link)
 		began := time.Now()
-		_, err := successor.AwaitTakedown(t.Context())
+		err := successor.AwaitTakedown(t.Context())
 		require.NoError(t, err)
 		require.GreaterOrEqual(t, time.Since(began), LongestLoan)
 	})

@@ -13,7 +13,7 @@ const (
 	grantPath    = "/v1/read-lease/grant"
 	takeBackPath = "/v1/read-lease/take-back"
 	listPath     = "/v1/read-lease/list"
-	progressPath = "/v1/news" // release 0.4 calls and serves it too
+	progressPath = "/v1/news"
 )
 
 // remote is what one Keeper asks of another.
@@ -39,8 +39,6 @@ type holder struct {
 type leaseList struct {
 	Decided member.LogIndex             `cbor:"1,keyasint"`
 	Left    map[member.ID]time.Duration `cbor:"2,keyasint"`
-
-	oldRelease []member.ID
 }
 
 // progress is how far a node's ledger has come.

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"math/rand/v2"
 	"net/http"
+	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -198,4 +200,23 @@ func (n *backend) ready(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, checkTimeout)
 	defer cancel()
 	return n.api.Ready(ctx)
+}
+
+// sign asks the node that has just refused a request, since any other may have fallen silent unnoticed, and the wait
+// would be charged to the cluster. Behind a front it must guess, and moves on if its node leaves the rotation.
+func (r *run) sign(refused *http.Request, title api.SignRequest) (api.Signed, error) {
+	b := r.balancer
+	n := b.other(nil)
+	if i := slices.IndexFunc(b.backends, func(n *backend) bool { return strings.HasSuffix(n.url, "//"+refused.URL.Host) }); i >= 0 {
+		n = b.backends[i]
+	}
+	for ; ; n = b.other(n) {
+		ctx, landed := n.track(refused.Context())
+		grant, err := n.api.Sign(ctx, title)
+		moved := err != nil && ctx.Err() != nil && refused.Context().Err() == nil
+		landed()
+		if !moved {
+			return grant, err
+		}
+	}
 }

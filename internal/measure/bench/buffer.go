@@ -10,6 +10,7 @@ import (
 // A buffer is the segments that a viewer has and has not yet played. It logs what is played, and every stall.
 type buffer struct {
 	log    *logbook
+	habit  record.Habit
 	dry    time.Time // when it runs out; zero until a start's first segment
 	queued []queued
 	// allowance is how long the buffer may be empty before that counts as a stall. A viewer who skipped
@@ -23,7 +24,19 @@ type queued struct {
 	got, wanted media.Rendition
 }
 
-func (b *buffer) length() time.Duration { return max(0, time.Until(b.dry)) }
+// lasts is how long it takes to play the buffer.
+func (b *buffer) lasts() time.Duration { return max(0, time.Until(b.dry)) }
+
+// length is the length of the video in the buffer.
+func (b *buffer) length() time.Duration { return Kinds[b.habit].videoIn(b.lasts()) }
+
+// refillAt is when a player fetches again that fills its buffer to most, and then rests until least is left.
+func (b *buffer) refillAt(least, most time.Duration) time.Time {
+	if b.length() < most {
+		return time.Now()
+	}
+	return b.dry.Add(-Kinds[b.habit].playTime(least))
+}
 
 // add takes a segment that has just come, of which the beginning may be skipped.
 func (b *buffer) add(length, skipped time.Duration, got, wanted media.Rendition) {
@@ -33,9 +46,11 @@ func (b *buffer) add(length, skipped time.Duration, got, wanted media.Rendition)
 	if b.log.window.Has(b.log.at(now)) {
 		b.viewing.Fetched += record.TimeOf(length)
 	}
-	ends := b.dry.Add(length - skipped)
+	b.log.fetched(b.habit, length)
+	kind := &Kinds[b.habit]
+	ends := b.dry.Add(kind.playTime(length - skipped))
 	b.queued = append(b.queued, queued{record.Interval{From: b.log.at(b.dry), To: b.log.at(ends)}, got, wanted})
-	b.dry, b.allowance = ends, skipped
+	b.dry, b.allowance = ends, kind.playTime(skipped)
 }
 
 // drop empties the buffer, as a seek or the session's end does.
@@ -47,7 +62,7 @@ func (b *buffer) drop(now time.Time) {
 func (b *buffer) playUntil(now time.Time) {
 	for at := b.log.at(now); len(b.queued) > 0 && b.queued[0].plays.From < at; b.queued = b.queued[1:] {
 		q := &b.queued[0]
-		b.log.spread(record.Interval{From: q.plays.From, To: min(at, q.plays.To)}, func(t record.Time) record.Moment {
+		b.log.spread(b.habit, record.Interval{From: q.plays.From, To: min(at, q.plays.To)}, func(t record.Time) record.Moment {
 			return record.Moment{Played: t, Got: min(bits(q.got, t), bits(q.wanted, t)), Wanted: bits(q.wanted, t)} // its screen shows no more
 		})
 		played := b.log.window.Overlap(q.plays.From, min(at, q.plays.To))
@@ -73,7 +88,7 @@ func (b *buffer) stallUntil(now time.Time, wanted media.Rendition) {
 		excused := min(b.allowance, now.Sub(b.dry))
 		stall := record.Interval{From: b.log.at(b.dry.Add(excused)), To: b.log.at(now)}
 		b.viewing.Excused += b.log.window.Overlap(b.log.at(b.dry), stall.From)
-		b.log.spread(stall, func(t record.Time) record.Moment { return record.Moment{Stalled: t, Wanted: bits(wanted, t)} })
+		b.log.spread(b.habit, stall, func(t record.Time) record.Moment { return record.Moment{Stalled: t, Wanted: bits(wanted, t)} })
 		if stalled := b.log.window.Overlap(stall.From, stall.To); stalled > 0 {
 			b.viewing.Stalled += stalled
 			b.viewing.Stalls++
@@ -82,4 +97,7 @@ func (b *buffer) stallUntil(now time.Time, wanted media.Rendition) {
 	b.dry = now
 }
 
-func bits(r media.Rendition, t record.Time) float64 { return float64(r.Bitrate()) * t.Seconds() }
+// bits stands for the quality of some video, which is the same in every form of a rung.
+func bits(r media.Rendition, t record.Time) float64 {
+	return float64(r.Quick().Bitrate()) * t.Seconds()
+}

@@ -5,8 +5,9 @@
 // time until its buffer is full.
 //
 // Run, in run.go, is the entry point. script.go draws all sessions from the seed, and viewer.go plays each
-// one. watcher.go reads the cluster's status and metrics meanwhile. logbook.go collects what they saw in a
-// record.Record, from which report.go works out the figures and package check judges the promises.
+// one, with a habit from kinds.go. watcher.go reads the cluster's status and metrics meanwhile. logbook.go
+// collects what they saw in a record.Record, from which report.go works out the figures and package check
+// judges the promises.
 package bench
 
 import (
@@ -53,6 +54,12 @@ type Config struct {
 	// MidSegment lets resumes and seeks land anywhere in a segment.
 	MidSegment bool
 
+	// Televisions is the share of Viewers that are televisions. Resting and Fast are shares of the other sessions.
+	Televisions, Resting, Fast float64
+	// Downloads is a number, and Preloads a number each second. They come on top of the viewers.
+	Downloads int
+	Preloads  float64
+
 	Premiere Premiere
 	// Flood is how many newcomers arrive in the window's first FloodOver. Each starts a title of its own, from the
 	// least popular up. Before them exactly Viewers arrive, in the first third of the ramp, and nobody else does.
@@ -88,8 +95,10 @@ type Premiere struct {
 
 // Limits of one script.
 const (
-	maxSessions = 20_000_000
-	maxViewers  = 2_000_000
+	maxSessions  = 20_000_000
+	maxViewers   = 2_000_000
+	maxDownloads = 10_000
+	maxPreloads  = 10_000 // a second
 )
 
 // Standard returns the standard viewers, with neither Viewers nor Load set.
@@ -148,6 +157,10 @@ func (c *Config) Validate() error {
 	need(within(c.Impatient, 1), "the share of impatient viewers must be 0 to 1")
 	need(within(c.Deep, 1), "the share of viewers with deep buffers must be 0 to 1")
 	need(within(c.Ticketless, 1), "the share of viewers without a ticket must be 0 to 1")
+	need(within(c.Televisions, 1), "the share of televisions must be 0 to 1")
+	need(within(c.Resting, 1) && within(c.Fast, 1) && c.Resting+c.Fast <= 1, "the shares of resting and fast viewers must be 0 to 1 together")
+	need(within(float64(c.Downloads), maxDownloads), "downloads must be 0 to %d", maxDownloads)
+	need(within(c.Preloads, maxPreloads), "preloads must be 0 to %d a second", maxPreloads)
 	need(within(c.Resume, 1), "the share that resumes must be 0 to 1")
 	need(within(c.Seeks, 100) && within(c.Switches, 100), "seeks and switches must be 0 to 100 a session")
 	premiereFits := c.Premiere.At >= 0 && c.Premiere.Over >= 0 && c.Premiere.At+c.Premiere.Over <= c.Duration

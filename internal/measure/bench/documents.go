@@ -69,7 +69,7 @@ func (l *lane) enter(ctx context.Context) (turnedAway bool, err error) {
 			return false, err
 		}
 		l.master = master
-		if master.Steering != "" && !l.script.ticketless(l.number) {
+		if master.Steering != "" && !l.script.ticketless(l.number) && !l.kind().Unsteered {
 			poller := &lane{viewer: l.viewer, node: l.node}
 			l.steering.Go(func() { poller.followSteering(ctx, master) })
 		}
@@ -150,7 +150,8 @@ func (l *lane) open(ctx context.Context, t playlist.Track) (document, error) {
 	return list, nil
 }
 
-// read parses a playlist and logs it. Each query that steering adds makes another document of it.
+// read parses a playlist and logs it. Each query that steering adds makes another document of it, and so does each
+// choice of prepared ladders.
 func (l *lane) read(got reply, at *url.URL, steered string, kind record.DocumentKind, r media.Rendition) (document, error) {
 	list, known := l.playlists.Get(parsed{got.digest, kind})
 	if !known {
@@ -160,6 +161,9 @@ func (l *lane) read(got reply, at *url.URL, steered string, kind record.Document
 			return document{}, l.fault(record.BadPlaylist, at.Path, err.Error())
 		}
 		l.playlists.Add(parsed{got.digest, kind}, list)
+	}
+	if list.Prepared != 0 {
+		steered = "prepared=" + list.Prepared.String()
 	}
 	l.log.document(record.Document{
 		Kind: kind, Title: l.revision, Rendition: r, Path: strings.TrimSuffix(at.Path+"?"+steered, "?"),

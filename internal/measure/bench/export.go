@@ -25,7 +25,7 @@ type Play struct {
 
 // Plays lists the starts, seeks and switches of a run's script, in order of time.
 func Plays(c Config, catalogue []api.Title) (plays []Play, err error) {
-	s, err := scriptFor(&c, catalogue)
+	s, err := ordinaryScriptFor(&c, catalogue)
 	if err != nil {
 		return nil, err
 	}
@@ -77,7 +77,7 @@ type Leg struct {
 
 // Visits lists the sessions of a run's script, in order of arrival.
 func Visits(c Config, catalogue []api.Title) (visits []Visit, err error) {
-	s, err := scriptFor(&c, catalogue)
+	s, err := ordinaryScriptFor(&c, catalogue)
 	if err != nil {
 		return nil, err
 	}
@@ -91,9 +91,29 @@ func Visits(c Config, catalogue []api.Title) (visits []Visit, err error) {
 	return visits, nil
 }
 
+// TitlesPlayed gives the title of each session of a run's script, whatever its client's habit.
+func TitlesPlayed(c Config, catalogue []api.Title) (titles []media.TitleID, _ error) {
+	s, err := scriptFor(&c, catalogue)
+	if err != nil {
+		return nil, err
+	}
+	for v := range s.sessions() {
+		titles = append(titles, v.title.id)
+	}
+	return titles, nil
+}
+
+// ordinaryScriptFor is for what takes every session for an ordinary viewer's.
+func ordinaryScriptFor(c *Config, catalogue []api.Title) (*script, error) {
+	if c.hasHabits() {
+		return nil, errors.New("a script with no cluster takes only ordinary viewers")
+	}
+	return scriptFor(c, catalogue)
+}
+
 func scriptFor(c *Config, catalogue []api.Title) (*script, error) {
 	if c.Load > 0 || c.Fold > 0 || c.Premiere.Viewers > 0 || len(catalogue) == 0 {
-		return nil, errors.New("a script with no cluster takes titles and viewers, and no load, fold or premiere")
+		return nil, errors.New("a script with no cluster takes titles, and no load, fold or premiere")
 	}
 	if err := c.Validate(); err != nil {
 		return nil, err

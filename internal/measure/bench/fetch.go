@@ -19,6 +19,7 @@ import (
 	"github.com/wick-cluster/wick/internal/measure/record"
 	"github.com/wick-cluster/wick/internal/media"
 	"github.com/wick-cluster/wick/internal/sleep"
+	"github.com/wick-cluster/wick/internal/tcp"
 )
 
 const (
@@ -30,6 +31,8 @@ const (
 	patience = 40 * time.Second
 	// maxRefusals is how many 503s in a row make a refusal final.
 	maxRefusals = 3
+	// refusalsShown is how many 503s to watchers are printed with their causes.
+	refusalsShown = 20
 	// retryPause comes between tries, after the first few.
 	retryPause = 100 * time.Millisecond
 )
@@ -38,7 +41,7 @@ const (
 func newHTTPClient(nodes int) *http.Client {
 	return &http.Client{
 		Transport: &http.Transport{
-			DialContext:         (&net.Dialer{Timeout: 5 * time.Second}).DialContext,
+			DialContext:         tcp.Dialer(&net.Dialer{Timeout: 5 * time.Second}),
 			MaxIdleConnsPerHost: max(2, maxIdle/nodes),
 			IdleConnTimeout:     20 * time.Second,
 			DisableCompression:  true,
@@ -65,11 +68,16 @@ type reply struct {
 	body     []byte
 	cold     bool
 	unsaved  bool
+	stored   bool          // an unsaved segment lacks only its commit
+	lateBy   time.Duration // how late the reply says that this is
 	timing   record.Timing
 }
 
 // A refusal is a 503 with a retry hint.
-type refusal struct{ retryAfter time.Duration }
+type refusal struct {
+	retryAfter time.Duration
+	text       string
+}
 
 func (refusal) Error() string { return "refused with a retry hint" }
 
@@ -82,13 +90,24 @@ var errGone = fmt.Errorf("%w: not found", errWrong)
 // get waits for an answer for as long as the viewer's patience lasts, and logs the wait.
 func (l *lane) get(ctx context.Context, q request) (reply, error) {
 	began, limit, cause := time.Now(), patience, context.DeadlineExceeded
-	if l.script.impatient(l.number) {
+	if l.script.impatient(l.number) && l.habit.Plays() {
 		limit, cause = giveUpAfter, errGaveUp
 	}
-	ctx, cancel := context.WithTimeoutCause(ctx, limit, cause)
+	waiting, cancel := context.WithTimeoutCause(ctx, limit, cause)
 	defer cancel()
-	r, refusals, err := l.ask(ctx, q)
+	r, refusals, err := l.ask(waiting, q)
 	w := record.Waiting{Longest: record.TimeOf(time.Since(began))}
+	_, refused := errors.AsType[refusal](err)
+	turnedAway, left := refused && q.admission, ctx.Err() != nil
+	l.log.group(l.habit, l.log.at(began), func(g *record.Group) {
+		g.LongestWait = max(g.LongestWait, w.Longest)
+		if err != nil && !turnedAway && !left {
+			g.Errors++
+		}
+	})
+	if !l.habit.Plays() {
+		return r, err
+	}
 	if w.Longest.Duration() > record.LongWait {
 		w.Slow++
 	}
@@ -115,9 +134,12 @@ func (l *lane) ask(ctx context.Context, q request) (_ reply, refusals int64, _ e
 		sent := l.log.now()
 		r, err := l.try(ctx, q)
 		l.tries = append(l.tries, record.Try{Node: l.node.number, From: sent, To: l.log.now()})
-		_, refused := errors.AsType[refusal](err)
+		why, refused := errors.AsType[refusal](err)
 		if refused {
 			refusals++
+		}
+		if refused && l.stage == watching && l.log.refusals.Add(1) <= refusalsShown {
+			l.script.say("%s: %s refused a viewer who was watching, after %s: %s: %s", l.log.now(), l.node.id, l.log.now()-sent, q.path, why.text)
 		}
 		switch {
 		case err == nil:
@@ -228,7 +250,7 @@ func (l *lane) readRefusal(q request, resp *http.Response) error {
 		if err != nil {
 			return l.fault(record.NoRetryHint, q.path, detail)
 		}
-		return refusal{time.Duration(wait) * time.Second}
+		return refusal{time.Duration(wait) * time.Second, detail}
 	}
 	return l.fault(record.BadStatus, q.path, detail)
 }
@@ -252,6 +274,10 @@ func (l *lane) readSegment(q request, resp *http.Response) (r reply, err error) 
 	}
 	// A reply that a cache may keep is held to the promises of a saved one, whatever it says.
 	r.unsaved = resp.Header.Get("X-Wick-Saved") == "no" && strings.Contains(resp.Header.Get("Cache-Control"), "no-store")
+	r.stored = resp.Header.Get("X-Wick-Copies") == "2"
+	if millis, isLate := strings.CutPrefix(resp.Header.Get("X-Wick-Unsaved"), "commit-late="); isLate {
+		r.lateBy, _ = time.ParseDuration(millis + "ms") // a cause that can't be read is none
+	}
 	r.cold = resp.Header.Get("X-Wick-Start") != "warm"
 	if timing := resp.Header.Get("Server-Timing"); r.cold || strings.Contains(timing, "encode") { // a saved segment may be encoded again
 		r.timing = parseTiming(timing)

@@ -146,6 +146,7 @@ func TestOnlyAnUnsavedStartIsAFault(t *testing.T) {
 			return false
 		}
 		w.Header().Set("X-Wick-Saved", "no")
+		w.Header().Set("X-Wick-Unsaved", "commit-late=1500")
 		w.Header().Set("Cache-Control", "no-store")
 		w.Header().Set("ETag", `"`+media.Sum([]byte(r.URL.Path)).String()+`"`)
 		return send(w, r.URL.Path)
@@ -153,4 +154,5 @@ func TestOnlyAnUnsavedStartIsAFault(t *testing.T) {
 	require.Len(t, rec.Faults, 1)
 	assert.Equal(t, record.UnsavedStart, rec.Faults[0].Kind)
 	assert.Greater(t, len(rec.Unsaved), 1)
+	assert.Contains(t, rec.Late, record.LateCommit{Reply: rec.Unsaved[0], By: record.TimeOf(1500 * time.Millisecond)})
 }

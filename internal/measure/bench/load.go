@@ -48,7 +48,7 @@ func (d *demand) add(v *session) (first bool) {
 	s, t := d.script, v.title
 	for _, l := range v.legs {
 		asked := d.asked[track{t, l.rendition}]
-		ahead := s.bufferOf(v.number, l.rendition)
+		_, ahead := s.marks(v, l.rendition)
 		rampEnd, end := l.askedBy(s.Ramp, ahead, t.segments), l.askedBy(s.end(), ahead, t.segments)
 		if short := end - len(asked); short > 0 {
 			asked = append(asked, make([]asking, short)...)
@@ -114,7 +114,8 @@ func (s *script) solveHead(slotTime float64, slots int) error {
 		return err
 	}
 	for range 2 {
-		s.stay, s.head = s.meanStay(), s.Fold
+		s.measureStays()
+		s.head = s.Fold
 		d, prices := s.newDemand(nil), map[*title]float64{}
 		for v := range s.sessions() {
 			before := d.price
@@ -151,7 +152,11 @@ func bisect(under, over, want float64, f func(x float64) float64) (best float64)
 }
 
 func (s *script) fits() error {
-	if sessions := s.viewers * (1 + s.end().Seconds()/s.stay); sessions > maxSessions {
+	stay := s.stay
+	if s.Televisions > 0 {
+		stay = min(stay, s.televisionStay)
+	}
+	if sessions := s.viewers*(1+s.end().Seconds()/stay) + s.Preloads*s.Duration.Seconds(); sessions > maxSessions {
 		return fmt.Errorf("the script would have %.0f sessions, and the limit is %d", sessions, maxSessions)
 	}
 	return nil

@@ -19,9 +19,10 @@ const (
 
 // A logbook collects a run's record from many goroutines.
 type logbook struct {
-	began           time.Time
-	window          record.Interval
-	requests, moves atomic.Int64
+	began                     time.Time
+	window                    record.Interval
+	byHabit                   bool // it keeps each habit's figures too
+	requests, moves, refusals atomic.Int64
 
 	mu        sync.Mutex
 	record    record.Record
@@ -58,12 +59,39 @@ func (l *logbook) start(s record.Start) {
 	l.write(func(r *record.Record) { r.Starts = append(r.Starts, s) })
 }
 
-func (l *logbook) viewing(a record.Audience, v record.Viewing) {
-	l.write(func(r *record.Record) { r.Viewing[a].Add(v) })
+func (l *logbook) viewing(h record.Habit, a record.Audience, v record.Viewing) {
+	if h.PlaysAtOrdinarySpeed() {
+		l.write(func(r *record.Record) { r.Viewing[a].Add(v) })
+	}
 }
 
-func (l *logbook) spread(i record.Interval, of func(record.Time) record.Moment) {
-	l.write(func(r *record.Record) { r.Timeline.Spread(i, of) })
+func (l *logbook) spread(h record.Habit, i record.Interval, of func(record.Time) record.Moment) {
+	if h.PlaysAtOrdinarySpeed() {
+		l.write(func(r *record.Record) { r.Timeline.Spread(i, of) })
+	}
+	if l.byHabit {
+		l.write(func(r *record.Record) { r.Groups.Change(h, func(g *record.Group) { g.Timeline.Spread(i, of) }) })
+	}
+}
+
+// group changes a habit's figures, for something that happened in the window.
+func (l *logbook) group(h record.Habit, at record.Time, change func(*record.Group)) {
+	if l.byHabit && l.window.Has(at) {
+		l.write(func(r *record.Record) { r.Groups.Change(h, change) })
+	}
+}
+
+func (l *logbook) arrival(h record.Habit, at record.Time, turnedAway bool) {
+	l.group(h, at, func(g *record.Group) {
+		g.Arrivals++
+		if turnedAway {
+			g.TurnedAway++
+		}
+	})
+}
+
+func (l *logbook) fetched(h record.Habit, video time.Duration) {
+	l.group(h, l.now(), func(g *record.Group) { g.Fetched += record.TimeOf(video) })
 }
 
 func (l *logbook) waiting(since time.Time, w record.Waiting) {

@@ -188,8 +188,15 @@ func readSaved(ctx context.Context, client *api.Client, cluster api.Cluster, ses
 			mu.Lock()
 			defer mu.Unlock()
 			for name, marks := range t.Saved {
-				if r, err := media.ParseRendition(name); err == nil {
-					saved.Set(id, r, marks)
+				r, err := media.ParseRendition(name)
+				if err != nil {
+					continue
+				}
+				saved.Set(id, r, marks)
+				for _, ladder := range t.Prepared { // a viewer is offered one only if it is whole
+					if prepared, err := media.ParseRendition(name + "-" + ladder.Form); err == nil && ladder.SavedSegments == ladder.Segments {
+						saved.Set(id, prepared, strings.Repeat("1", len(marks)))
+					}
 				}
 			}
 			return nil

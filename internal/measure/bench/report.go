@@ -8,7 +8,7 @@ import (
 	"github.com/wick-cluster/wick/internal/measure/record"
 )
 
-// Report is the figures of a run's window. docs/bench.md defines them.
+// Report is the figures of a run's window. docs/cluster/bench.md defines them.
 type Report struct {
 	Version int `json:"version"`
 
@@ -35,6 +35,7 @@ type Report struct {
 
 	Quality Quality `json:"quality"`
 	Course  Course  `json:"course"`
+	Groups  Groups  `json:"clients,omitempty"`
 
 	ColdStallRatio float64 `json:"cold_stall_ratio"`
 	StallRatio     float64 `json:"stall_ratio"`
@@ -82,7 +83,7 @@ func Summarize(r *record.Record) *Report {
 		RampSeconds: run.Window.From.Seconds(), Seconds: window, SessionSeconds: run.Session.Seconds(), BufferSeconds: run.Buffer.Seconds(),
 		Starts: SummarizeStarts(r), Faults: len(r.Faults), Elections: elections(r), Warnings: []string{},
 		Players: cmp.Or(run.Players, string(Fixed)), Quality: QualityIn(r, run.Window), Course: courseOf(r),
-		Waits: WaitsIn(r, run.Window), Coordinator: CoordinatorIn(r, run.Window),
+		Waits: WaitsIn(r, run.Window), Coordinator: CoordinatorIn(r, run.Window), Groups: groupsOf(r),
 	}
 	var all record.Viewing
 	for _, v := range r.Viewing {

@@ -55,7 +55,7 @@ func Run(ctx context.Context, client *api.Client, c Config) (*record.Record, err
 	defer (&http.Client{Transport: r.client.Transport}).CloseIdleConnections()
 	ctx, abort := context.WithCancelCause(ctx)
 	defer abort(nil)
-	r.client.Transport = &signed.Transport{Next: r.client.Transport, Signer: func() *api.Client { return r.balancer.other(nil).api }, Rejected: abort}
+	r.client.Transport = &signed.Transport{Next: r.client.Transport, Sign: r.sign, Rejected: abort}
 	r.playlists, err = lru.New[parsed, *playlist.Playlist](cachedPlaylists)
 	if err != nil {
 		return nil, err
@@ -87,7 +87,7 @@ func Run(ctx context.Context, client *api.Client, c Config) (*record.Record, err
 	}
 	header := s.header(cluster, fingerprint, began)
 	r.log = newLogbook(began, header)
-	r.log.record.Cluster = measured
+	r.log.record.Cluster, r.log.byHabit = measured, c.hasHabits()
 	hasty := *client
 	hasty.Patience = 0
 	r.balancer = newBalancer(header, &hasty, r.log)
@@ -143,7 +143,7 @@ func (s *script) header(cluster api.Cluster, fingerprint record.Fingerprint, beg
 		Began: began.UnixMicro(), Seed: s.Seed, Script: fingerprint, Shards: s.Shards, Front: strings.TrimSuffix(s.Front, "/"),
 		Window: record.Interval{From: record.TimeOf(s.Ramp), To: record.TimeOf(s.end())},
 		Titles: len(s.titles), Viewers: s.viewers, Head: s.head, Fold: s.Fold,
-		Rise: record.TimeOf(s.Rise), Session: record.TimeOf(s.Session), Buffer: record.TimeOf(s.Buffer), Players: string(s.Players),
+		Rise: record.TimeOf(s.Rise), Session: record.TimeOf(s.Session), Buffer: record.TimeOf(s.Buffer), Players: string(s.Players), CMCD: s.CMCD,
 	}
 	if s.Premiere.Viewers > 0 {
 		h.Premiere = s.premiere.id
@@ -188,7 +188,7 @@ func (r *run) play(ctx context.Context, sessions []*session, slots int) (*record
 		v := r.newViewer(s)
 		players.Go(func() {
 			r.log.late(due)
-			v.play(ctx)
+			v.visit(ctx)
 		})
 	}
 	players.Wait()

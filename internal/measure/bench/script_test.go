@@ -161,14 +161,18 @@ func TestSolve(t *testing.T) {
 
 func TestValidate(t *testing.T) {
 	for want, change := range map[string]func(*Config){
-		"nobody would watch":  func(c *Config) { c.Load = 0 },
-		"the load must be":    func(c *Config) { c.Load = math.NaN() },
-		"give a fold":         func(c *Config) { c.Viewers = 10 },
-		"a head needs a fold": func(c *Config) { c.Head = 10 },
-		"the mix is empty":    func(c *Config) { c.Mix = [4]float64{} },
-		"within the duration": func(c *Config) { c.Premiere.Viewers, c.Premiere.At = 1, time.Hour },
-		"common start time":   func(c *Config) { c.Shards = 2 },
-		"the shard must be":   func(c *Config) { c.Shard = 1 },
+		"nobody would watch":   func(c *Config) { c.Load = 0 },
+		"the load must be":     func(c *Config) { c.Load = math.NaN() },
+		"give a fold":          func(c *Config) { c.Viewers = 10 },
+		"a head needs a fold":  func(c *Config) { c.Head = 10 },
+		"the mix is empty":     func(c *Config) { c.Mix = [4]float64{} },
+		"within the duration":  func(c *Config) { c.Premiere.Viewers, c.Premiere.At = 1, time.Hour },
+		"common start time":    func(c *Config) { c.Shards = 2 },
+		"0 to 1 together":      func(c *Config) { c.Resting, c.Fast = 0.6, 0.6 },
+		"share of televisions": func(c *Config) { c.Televisions = 70 },
+		"downloads must be":    func(c *Config) { c.Downloads = -1 },
+		"preloads must be":     func(c *Config) { c.Preloads = math.Inf(1) },
+		"the shard must be":    func(c *Config) { c.Shard = 1 },
 	} {
 		c := Standard()
 		c.Load = 0.5

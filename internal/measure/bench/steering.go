@@ -8,6 +8,7 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"strconv"
 	"strings"
 	"time"
 
@@ -28,6 +29,8 @@ const (
 )
 
 type steeringManifest struct {
+	throughput int64 // from the reply's CMSD, in bits a second
+
 	TTL      float64  `json:"TTL"`
 	Reload   string   `json:"RELOAD-URI"`
 	Priority []string `json:"PATHWAY-PRIORITY"`
@@ -67,6 +70,7 @@ func (l *lane) followSteering(ctx context.Context, master document) {
 		manifest, pollErr := l.pollSteering(ctx, at.RequestURI())
 		if pollErr == nil {
 			l.pathway.Store(manifest.query())
+			l.advised.Store(manifest.throughput)
 			pathways = manifest.Priority
 			pause = max(time.Second, seconds(manifest.TTL))
 			at, err = at.Parse(manifest.Reload)
@@ -109,7 +113,19 @@ func (l *lane) pollSteering(ctx context.Context, path string) (manifest steering
 	if err := json.Unmarshal(body, &manifest); err != nil {
 		return manifest, l.fault(record.BadSteering, path, err.Error())
 	}
+	manifest.throughput = estimatedThroughput(resp.Header.Get("CMSD-Dynamic"))
 	return manifest, nil
+}
+
+// estimatedThroughput is 0 if the header has none.
+func estimatedThroughput(cmsd string) (bits int64) {
+	_, rest, _ := strings.Cut(cmsd, ";etp=")
+	value, _, _ := strings.Cut(rest, ";")
+	kilobits, err := strconv.ParseUint(value, 10, 32)
+	if err != nil {
+		return 0
+	}
+	return 1000 * int64(kilobits)
 }
 
 // locate gives the URL at which this viewer now loads a track's playlist, and the query that steering added to it.

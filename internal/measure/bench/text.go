@@ -34,6 +34,7 @@ func (r *Report) String() string {
 		line("standby", "%.1f%% of the play time was the rung lite, and %.1f%% the rung source", 100*r.LiteShare, 100*r.SourceShare)
 	}
 	line("lookahead", "%.1f%% of cold viewers' later segments were ready", 100*r.LaterReady)
+	b.WriteString(r.Groups.String())
 	if w := r.Work; w != nil {
 		line("slot time", "playback %.1f%%, lookahead %.1f%%, of which %.1f%% fetched; prewarm %.1f%%, yield %.1f%%",
 			100*w.Playback, 100*w.Lookahead, 100*w.FetchedShare, 100*w.Prewarm, 100*w.PrewarmYield)

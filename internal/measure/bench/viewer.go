@@ -33,6 +33,7 @@ type viewer struct {
 	chosen   media.Rendition  // of the variant that it last fetched
 
 	pathway  atomic.Value // the query that steering adds to its playlists
+	advised  atomic.Int64 // the throughput of its last poll
 	steering sync.WaitGroup
 }
 
@@ -56,7 +57,7 @@ type lane struct {
 }
 
 func (r *run) newViewer(s *session) *viewer {
-	v := &viewer{run: r, session: s, player: r.script.Players.new(s.number), revision: s.title.id, buffer: buffer{log: r.log}}
+	v := &viewer{run: r, session: s, player: r.script.Players.new(s.number), revision: s.title.id, buffer: buffer{log: r.log, habit: s.habit}}
 	node := cmp.Or(r.balancer.front, r.balancer.backends[int(s.node)%len(r.balancer.backends)])
 	for _, l := range []*lane{&v.video, &v.audio} {
 		*l = lane{viewer: v, node: node, tracks: map[string]document{}}
@@ -65,7 +66,7 @@ func (r *run) newViewer(s *session) *viewer {
 }
 
 func (v *viewer) play(ctx context.Context) {
-	defer func() { v.log.viewing(v.audience, v.buffer.viewing) }()
+	defer func() { v.log.viewing(v.habit, v.audience, v.buffer.viewing) }()
 	ctx, leave := context.WithCancel(ctx)
 	defer v.steering.Wait()
 	defer leave()
@@ -92,7 +93,7 @@ func (v *viewer) play(ctx context.Context) {
 func (v *viewer) miss(legs []leg) {
 	for _, l := range legs {
 		stay := record.Interval{From: record.TimeOf(l.from), To: record.TimeOf(min(l.to, v.script.end()))}
-		v.log.spread(stay, func(t record.Time) record.Moment { return record.Moment{Missed: t, Wanted: bits(l.rendition, t)} })
+		v.log.spread(v.habit, stay, func(t record.Time) record.Moment { return record.Moment{Missed: t, Wanted: bits(l.rendition, t)} })
 	}
 }
 
@@ -105,6 +106,9 @@ func (v *viewer) start(ctx context.Context, l *leg, seek bool) bool {
 			return false
 		}
 		v.log.start(s)
+		if !seek {
+			v.log.arrival(v.habit, s.Began, s.Outcome == record.TurnedAway)
+		}
 		if err == nil {
 			return v.receive(ctx, l, got, v.skipped(l, got.length))
 		}
@@ -171,7 +175,7 @@ func (v *viewer) watch(ctx context.Context, l *leg, dropsBuffer bool) (left erro
 	legCtx, cancel := context.WithDeadline(ctx, end)
 	defer cancel()
 	v.stage = watching
-	for left == nil && v.more() && v.sleepUntil(legCtx, v.buffer.dry.Add(-v.script.bufferOf(v.number, v.chosen))) {
+	for left == nil && v.more() && v.sleepUntil(legCtx, v.buffer.refillAt(v.script.marks(v.session, v.chosen))) {
 		v.video.tries, v.audio.tries = v.video.tries[:0], v.audio.tries[:0]
 		err := v.fetchNext(legCtx, l)
 		if err != nil && legCtx.Err() == nil && !errors.Is(err, errWrong) {
@@ -207,7 +211,8 @@ func (v *viewer) fetchNext(ctx context.Context, l *leg) error {
 		waiting, cancel = context.WithTimeout(ctx, patience)
 		defer cancel()
 	}
-	got, err := v.download(waiting, variant, fmt.Sprintf("bl=%d,dl=%[1]d", state.Buffer.Round(100*time.Millisecond).Milliseconds()))
+	rounded := func(d time.Duration) int64 { return d.Round(100 * time.Millisecond).Milliseconds() }
+	got, err := v.download(waiting, variant, fmt.Sprintf("bl=%d,dl=%d", rounded(state.Buffer), rounded(v.kind().playTime(state.Buffer))))
 	if errors.Is(err, context.DeadlineExceeded) && waiting.Err() != nil && ctx.Err() == nil {
 		v.player.GaveUp(v.state(l), patience)
 		return nil
@@ -259,8 +264,8 @@ func (v *viewer) state(l *leg) abr.State {
 	}
 	top := usable[len(usable)-1]
 	s := abr.State{
-		Listed: min(v.master.Listed, len(usable)-1), Segment: media.SegmentLength, Buffer: v.buffer.length(),
-		Line: v.script.Line * float64(top.Peak) * float64(l.rendition.Bitrate()) / float64(top.Video.Rendition.Bitrate()),
+		Listed: min(v.master.Listed, len(usable)-1), Segment: media.SegmentLength, Buffer: v.buffer.length(), Advised: float64(v.advised.Load()),
+		Line: v.script.Line * float64(top.Peak) * float64(l.rendition.Bitrate()) / float64(top.Video.Rendition.Quick().Bitrate()),
 	}
 	for _, variant := range usable {
 		s.Variants = append(s.Variants, abr.Variant{Peak: float64(variant.Peak), Average: float64(variant.Average)})
@@ -341,8 +346,13 @@ func (l *lane) fetch(ctx context.Context, t playlist.Track, cmcd string) (got ar
 	if list.Encrypted {
 		l.log.write(func(r *record.Record) { r.NoteEncrypted(l.revision) })
 	}
-	if got.unsaved && l.stage == starting {
+	if got.unsaved && !got.stored && l.stage == starting {
 		_ = l.fault(record.UnsavedStart, s.Key.String(), "after "+s.Wait.String())
+	}
+	if got.unsaved && got.lateBy > 0 {
+		l.log.write(func(r *record.Record) {
+			r.Late = append(r.Late, record.LateCommit{Reply: s, By: record.TimeOf(got.lateBy)})
+		})
 	}
 	if got.unsaved {
 		l.log.write(func(r *record.Record) { r.Unsaved = append(r.Unsaved, s) })

@@ -14,6 +14,7 @@ import (
 
 	"github.com/wick-cluster/wick/internal/measure/record"
 	"github.com/wick-cluster/wick/internal/media"
+	"github.com/wick-cluster/wick/internal/operate/api"
 	"github.com/wick-cluster/wick/internal/sleep"
 )
 
@@ -56,11 +57,15 @@ func (w *watcher) probe(key media.Key, n *backend) {
 	w.ask(func(ctx context.Context) {
 		at := w.log.now()
 		if said, err := n.api.Segment(ctx, key.Title.Exact(), key.Rendition.String(), int(key.Index)); err == nil {
-			p := record.ProbeOf(key, said)
-			p.At, p.Node = at, n.number
-			w.log.write(func(r *record.Record) { r.Probes = append(r.Probes, p) })
+			w.recordProbe(key, said, at, n)
 		}
 	})
+}
+
+func (w *watcher) recordProbe(key media.Key, said api.Segment, at record.Time, n *backend) {
+	p := record.ProbeOf(key, said)
+	p.At, p.Node = at, n.number
+	w.log.write(func(r *record.Record) { r.Probes = append(r.Probes, p) })
 }
 
 // lookUp asks another node whether a start's segments are saved, if the start is not over soon after it began.
@@ -93,8 +98,11 @@ func (w *watcher) lookUpUntilAnswered(underWay context.Context, key media.Key, s
 		said, err := n.api.Segment(ctx, key.Title.Exact(), key.Rendition.String(), int(key.Index))
 		cancel()
 		if err == nil {
-			l := record.Lookup{Key: key, Asked: asked, Answered: w.log.now(), Node: n.number, Saved: said.Saved}
+			l := record.Lookup{Key: key, Asked: asked, Answered: w.log.now(), Node: n.number, Saved: said.Saved || said.Pruned}
 			w.log.write(func(r *record.Record) { r.Lookups = append(r.Lookups, l) })
+			if said.Pruned { // which a Lookup can't tell from saved, and only a stated pruning allows
+				w.recordProbe(key, said, asked, n)
+			}
 			return
 		}
 		if !sleep.For(underWay, lookUpAgainAfter) || !w.lookups.Allow() {
@@ -199,6 +207,9 @@ func (w *watcher) scrapeAll(ctx context.Context) []map[string]float64 {
 	return all
 }
 
+// UploadsMetric is the segments that a node has yet to write to the archive.
+const UploadsMetric = "wick_archive_pending"
+
 // Scrape reads a node's own counters, its CPU time and memory, and its lag if it leads. A labelled sample is
 // named like wick_encodes_total{a,b}, by its label values alone.
 func Scrape(ctx context.Context, client *http.Client, nodeURL string) (map[string]float64, error) {
@@ -221,7 +232,7 @@ func Scrape(ctx context.Context, client *http.Client, nodeURL string) (map[strin
 	samples := map[string]float64{}
 	for name, family := range families {
 		ownCounter := strings.HasPrefix(name, "wick_") && strings.HasSuffix(name, "_total")
-		if !ownCounter && name != cpuMetric && name != memoryMetric && name != lagMetric {
+		if !ownCounter && name != cpuMetric && name != memoryMetric && name != lagMetric && name != UploadsMetric {
 			continue
 		}
 		for _, m := range family.GetMetric() {

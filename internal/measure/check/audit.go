@@ -55,7 +55,7 @@ type auditor struct {
 // An error means that the audit could not be made.
 func Audit(ctx context.Context, client *api.Client, rec *record.Record, opts Options) (*Result, error) {
 	pooled := *client
-	pooled.HTTP = &http.Client{Transport: &signed.Transport{Next: client.HTTP.Transport, Signer: func() *api.Client { return client }}, Timeout: callTimeout}
+	pooled.HTTP = &http.Client{Transport: &signed.Transport{Next: client.HTTP.Transport, Sign: signed.By(client)}, Timeout: callTimeout}
 	defer client.HTTP.CloseIdleConnections()
 	a := &auditor{judge: newJudge(rec, opts), client: &pooled, lists: map[media.Key]string{}}
 	for _, d := range rec.Documents {

@@ -35,6 +35,8 @@ var promiseNames = [...]string{
 type Options struct {
 	// Cold, Warm and Failover are the promised limits. Zero means 3 s, 1 s and 60 s.
 	Cold, Warm, Failover time.Duration
+	// Lease is the length of the cluster's read lease. Zero means 30 s.
+	Lease time.Duration
 	// Stated adds to the faults that the record states.
 	Stated []record.Stated
 	// NoRefusals says that the cluster had room for every viewer, so that it had no right to turn one away
@@ -42,6 +44,8 @@ type Options struct {
 	NoRefusals bool
 	// Archive says that the cluster has an archive, so that a segment that it calls archived may have no holders.
 	Archive bool
+	// Pruned says that an operator had titles pruned, so that a segment may have only its hash.
+	Pruned bool
 	// Sample is the most segments that an audit looks up. Zero means DefaultSample.
 	Sample int
 }

@@ -63,6 +63,20 @@ func TestOnlyAStatedArchiveExcusesASegmentWithNoHolders(t *testing.T) {
 	assert.Equal(t, []Promise{SavedForever}, judged(t, Options{Archive: true}, unheld).Broken())
 }
 
+func TestOnlyAStatedPruningExcusesASegmentThatHasOnlyItsHash(t *testing.T) {
+	pruned := func(r *record.Record) { r.Probes[0].Holders = []string{record.Pruned} }
+	otherHash := func(r *record.Record) { r.Probes[0].Body++ }
+	unheld := func(r *record.Record) { r.Probes[0].Holders = nil }
+	assert.Empty(t, judged(t, Options{Pruned: true}, pruned).Broken())
+	assert.Equal(t, []Promise{SavedForever}, judged(t, Options{Archive: true}, pruned).Broken())
+	assert.Equal(t, []Promise{SavedForever}, judged(t, Options{Pruned: true}, pruned, otherHash).Broken())
+	assert.Equal(t, []Promise{SavedForever}, judged(t, Options{Pruned: true}, unheld).Broken())
+
+	beforeItWasMadeAgain := func(r *record.Record) { r.Probes[0].At, r.Probes[0].Epoch = 21*second, 2 }
+	assert.Empty(t, judged(t, Options{Pruned: true}, pruned, beforeItWasMadeAgain).Broken())
+	assert.Equal(t, []Promise{SavedForever}, judged(t, Options{}, pruned, beforeItWasMadeAgain).Broken())
+}
+
 func stating(kind record.StatedKind, subject string, from, to record.Time) Options {
 	return Options{Stated: []record.Stated{{Kind: kind, Subject: subject, Interval: record.Interval{From: from * second, To: to * second}}}}
 }
@@ -186,7 +200,7 @@ func TestRefusalsThatNeverEndBreakFailover(t *testing.T) {
 func TestALostMajorityExcusesPromptRefusalsAndNothingElse(t *testing.T) {
 	refuse := func(r *record.Record) { r.Starts[0].Outcome = record.Refused }
 	lost := stating(record.NoMajority, "", 19, 45)
-	assert.Empty(t, judged(t, lost, refuse, fault(record.Shed), spent(0, 1, 3*second)).Broken())
+	assert.Empty(t, judged(t, lost, refuse, spent(0, 1, 3*second)).Broken())
 	assert.NotEmpty(t, judged(t, lost, refuse, spent(0, 1, 3*second+1)).Broken(), "one request was held too long")
 	assert.NotEmpty(t, judged(t, stating(record.NoMajority, "", 5, 19), refuse).Broken(), "the majority was back")
 	assert.NotEmpty(t, judged(t, stating(record.NoMajority, "", 5, 21), spent(0, 1, second+1)).Broken(), "it was late after the majority was back")
@@ -361,6 +375,7 @@ func TestAudit(t *testing.T) {
 		"has it recorded as":    ledgerSays(func(s *api.Segment) { s.SHA256 = "00" + s.SHA256[2:] }),
 		"has only the holders":  ledgerSays(func(s *api.Segment) { s.Holders = s.Holders[:1] }),
 		"no archive was stated": ledgerSays(func(s *api.Segment) { s.Holders, s.Archived = nil, true }),
+		"no pruning was stated": ledgerSays(func(s *api.Segment) { s.Holders, s.Saved, s.Pruned = nil, false, true }),
 		"disagree":              ledgerSays(func(s *api.Segment) { s.Epoch++ }),
 		"now serves": func(_ int, w http.ResponseWriter, r *http.Request) bool {
 			if benchtest.IsSegment(r) {

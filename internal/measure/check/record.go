@@ -54,7 +54,7 @@ func (j *judge) record() {
 		j.note("only %d of the run's %d shards were checked", len(rec.Shards), rec.Run.Shards)
 	}
 	for _, o := range j.outages() {
-		j.note("no majority from %s to %s, as stated: refusals are allowed then", o.From, o.To)
+		j.note("no majority from %s to %s, as stated: new viewers may be refused then", o.From, o.To)
 	}
 }
 
@@ -122,6 +122,13 @@ func (j *judge) ledgerEntry(p record.Probe) {
 		if !j.opts.Archive {
 			j.violate(SavedForever, "%s has no holders, and %s says that it is archived, but no archive was stated", p.Key, j.node(p.Node))
 		}
+	case slices.Equal(holders, []string{record.Pruned}): // likewise
+		if !j.opts.Pruned {
+			j.violate(SavedForever, "%s has no holders, and %s says that it is pruned, but no pruning was stated", p.Key, j.node(p.Node))
+		}
+		if p.At < served.Served() { // the epoch is that of an earlier save
+			return
+		}
 	case len(holders) < 2:
 		j.violate(SavedForever, "%s has only the holders %v, says %s", p.Key, p.Holders, j.node(p.Node))
 	case j.oneHost(holders) && !j.hadOneHost(p.At):
@@ -161,7 +168,7 @@ func (j *judge) documents() {
 	first := map[string]record.Document{}
 	for _, d := range j.rec.Documents {
 		url := d.Path
-		if strings.HasSuffix(url, "/master.m3u8") { // which no cache keeps, and which lists the newest revision
+		if file, _, _ := strings.Cut(url, "?"); strings.HasSuffix(file, "/master.m3u8") { // which no cache keeps, and which lists the newest revision
 			url += " of " + string(d.Title)
 		}
 		was, seen := first[url]
@@ -203,7 +210,7 @@ var faultRules = [...]struct {
 	record.BadStatus:    {PlaybackKept, "an error"},
 	record.Shed:         {PlaybackKept, "no segment for a viewer who was watching"},
 	record.BadRedirect:  {ManifestsHold, "a bad redirect"},
-	record.UnsavedStart: {SavedForever, "an unsaved segment to a viewer who was not yet watching"},
+	record.UnsavedStart: {SavedForever, "an unsaved segment without two copies to a viewer who was not yet watching"},
 	record.BadSteering:  {ManifestsHold, "bad steering"},
 }
 
@@ -216,7 +223,7 @@ func (j *judge) faults() {
 		excused := false
 		switch f.Kind {
 		case record.Shed:
-			excused = touches(j.outages(), f.Since, f.At)
+			excused = j.mayShed(&f)
 		case record.NotFound:
 			excused = j.mayBeMissing(&f)
 		}

@@ -18,7 +18,9 @@ func (j *judge) starts() {
 		j.Of(StartsInTime).Checked++
 		kind, limit := j.limit(s)
 		end := s.Began + s.Took
-		majority, held := !touches(j.outages(), s.Began, end), slices.IndexFunc(s.Tries, j.heldTooLong)
+		majority, held := !touches(j.outages(), s.Began, end), slices.IndexFunc(s.Tries, func(try record.Try) bool {
+			return j.heldTooLong(try) && !j.mayHavePlayedOn(s, try)
+		})
 		unproven := s.Outcome == record.Played && kind == "cold" && !j.provenCold(s)
 		switch charged := j.charged(s, s.Began); {
 		case s.Outcome == record.Refused && majority:

@@ -124,6 +124,9 @@ func (r *Record) inRange() bool {
 	for _, h := range r.Health {
 		see(h.Node, 0, true)
 	}
+	for habit := range r.Groups {
+		ok = ok && habit < Habits
+	}
 	for _, l := range cmp.Or(r.Cluster, &Cluster{}).Leading {
 		see(l.Node, 0, true)
 	}

@@ -41,6 +41,7 @@ func (r *Record) add(p *Record) {
 	r.Starts = append(r.Starts, p.Starts...)
 	r.Segments = append(r.Segments, p.Segments...)
 	r.Unsaved = append(r.Unsaved, p.Unsaved...)
+	r.Late = append(r.Late, p.Late...)
 	r.Documents = append(r.Documents, p.Documents...)
 	r.Faults = append(r.Faults, p.Faults...)
 	r.Probes = append(r.Probes, p.Probes...)
@@ -51,8 +52,9 @@ func (r *Record) add(p *Record) {
 	for id := range p.Encrypted {
 		r.NoteEncrypted(id)
 	}
-	for step, m := range p.Timeline {
-		stepOf(&r.Timeline, step).Add(m)
+	r.Timeline.add(p.Timeline)
+	for habit, part := range p.Groups {
+		r.Groups.Change(habit, func(g *Group) { g.add(part) })
 	}
 	for step, w := range p.Waits {
 		stepOf(&r.Waits, step).Add(w)

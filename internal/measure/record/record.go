@@ -51,7 +51,8 @@ type Record struct {
 	Run      Run
 	Starts   []Start
 	Segments []Segment
-	Unsaved  []Segment `cbor:",omitempty"` // every reply that was marked so; Segments has the others
+	Unsaved  []Segment    `cbor:",omitempty"` // every reply that was marked so; Segments has the others
+	Late     []LateCommit `cbor:",omitempty"` // those of them that gave a late commit as the cause
 	// Encrypted has the revisions whose segments came encrypted. The ledger has the hashes of their clear bytes.
 	Encrypted map[media.TitleID]bool `cbor:",omitempty"`
 	Documents []Document
@@ -63,6 +64,7 @@ type Record struct {
 	Viewing   [Audiences]Viewing
 	Timeline  Timeline
 	Waits     Waits
+	Groups    Groups `cbor:",omitempty"`
 	Stated    []Stated
 	Figures   Figures
 	Shards    []Shard
@@ -97,6 +99,7 @@ type Run struct {
 	Buffer   Time
 	Players  string
 	Premiere media.TitleID
+	CMCD     bool `cbor:",omitempty"` // the players say when they start
 }
 
 // Figures is what whoever made the run measured beside the viewers, by name. No check reads it.
@@ -149,7 +152,7 @@ const (
 	Audiences
 )
 
-// Viewing adds up an audience's playback during the window.
+// Viewing adds up an audience's playback at ordinary speed during the window.
 type Viewing struct {
 	Watched      Time // from each first segment on, stalls included
 	Stalled      Time
@@ -222,6 +225,13 @@ type Segment struct {
 // Served is when the segment's last byte first arrived.
 func (s *Segment) Served() Time { return s.Asked + s.Wait }
 
+// LateCommit is an unsaved reply, with the time for which its node said that it had heard of no commit.
+type LateCommit struct {
+	_     struct{} `cbor:",toarray"`
+	Reply Segment
+	By    Time
+}
+
 // DocumentKind is a kind of reply that is not a media segment.
 type DocumentKind uint8
 
@@ -258,7 +268,7 @@ const (
 	BadStatus                     // a status that the interface does not give for the request
 	Shed                          // a later segment was refused by every node tried, or never came
 	BadRedirect                   // a redirect that may be cached, is not relative or does not end
-	UnsavedStart                  // a viewer's first segment was marked as unsaved
+	UnsavedStart                  // a viewer's first segment was marked as unsaved, and had no two copies
 	BadSteering                   // a steering manifest that a shared cache may keep or that can't be read, or one that leads to a higher rung
 )
 
@@ -298,11 +308,17 @@ type Lookup struct {
 // InArchive stands for the holders of a segment that has left the nodes.
 const InArchive = "archive"
 
+// Pruned stands for those of a segment that has only its hash, by an operator's word.
+const Pruned = "pruned"
+
 // ProbeOf converts the API's answer.
 func ProbeOf(key media.Key, s api.Segment) Probe {
 	body, _ := strconv.ParseUint(s.SHA256[:min(16, len(s.SHA256))], 16, 64) // a malformed hash matches no body
 	if s.Archived && len(s.Holders) == 0 {
 		s.Holders = []string{InArchive}
+	}
+	if s.Pruned {
+		s.Saved, s.Holders = true, []string{Pruned}
 	}
 	return Probe{Key: key, Saved: s.Saved, Body: Fingerprint(body), Size: uint32(s.Size), Epoch: s.Epoch, Holders: s.Holders}
 }

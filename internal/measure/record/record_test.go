@@ -22,6 +22,7 @@ func shard(number int, segments ...Segment) *Record {
 		Starts:   []Start{{Key: key, Began: Time(9 - number)}},
 		Faults:   []Fault{{Detail: "not UTF-8: \xff"}},
 		Segments: segments, Shards: []Shard{{Number: number}}, Viewing: [Audiences]Viewing{{Watched: 5}},
+		Groups: Groups{Download: {Timeline: Timeline{{Played: 3}}, Arrivals: 1, TurnedAway: 2, Errors: 3, Fetched: 4, LongestWait: Time(number)}},
 	}
 }
 
@@ -36,6 +37,7 @@ func TestShardsMergeThroughTheirFiles(t *testing.T) {
 		"a second body stays, and of equal ones the first")
 	assert.Equal(t, []Start{{Key: key, Began: 8}, {Key: key, Began: 9}}, all.Starts)
 	assert.EqualValues(t, 10, all.Viewing[0].Watched)
+	assert.Equal(t, Groups{Download: {Timeline: Timeline{{Played: 6}}, Arrivals: 2, TurnedAway: 4, Errors: 6, Fetched: 8, LongestWait: 1}}, all.Groups)
 
 	_, err = Load(paths[0], paths[0])
 	assert.ErrorContains(t, err, "given twice")

@@ -5,7 +5,7 @@ import "time"
 // Step is how much of a run one Moment covers.
 const Step = Time(time.Second / time.Microsecond)
 
-// Moment adds up what all viewers went through in one Step.
+// Moment adds up what some viewers went through in one Step.
 type Moment struct {
 	_       struct{} `cbor:",toarray"`
 	Played  Time
@@ -29,6 +29,12 @@ type Timeline []Moment
 func (t *Timeline) Spread(i Interval, of func(shared Time) Moment) {
 	for step := max(0, i.From) / Step; step*Step < i.To; step++ {
 		stepOf(t, int(step)).Add(of(i.Overlap(step*Step, (step+1)*Step)))
+	}
+}
+
+func (t *Timeline) add(other Timeline) {
+	for step, m := range other {
+		stepOf(t, step).Add(m)
 	}
 }
 

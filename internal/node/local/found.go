@@ -13,6 +13,7 @@ import (
 	"github.com/wick-cluster/wick/internal/cluster/raft"
 	"github.com/wick-cluster/wick/internal/node/dirlock"
 	"github.com/wick-cluster/wick/internal/operate/clusterfile"
+	"github.com/wick-cluster/wick/internal/tcp"
 )
 
 // prepare checks a new machine's ports. It founds the cluster only if this run has drawn its secret,
@@ -74,7 +75,7 @@ func CheckPorts(nodes []member.Member, bind string) error {
 			if _, err := net.ResolveTCPAddr("tcp", advertised); err != nil {
 				return err
 			}
-			listener, err := net.Listen("tcp", clusterfile.ListenAddress(advertised, bind))
+			listener, err := tcp.Listen(clusterfile.ListenAddress(advertised, bind))
 			if err != nil {
 				return fmt.Errorf("%w (see --port and --bind)", err)
 			}

@@ -19,6 +19,7 @@ type Manifest struct {
 type Node struct {
 	ID       string   `json:"id"`
 	Host     string   `json:"host"`
+	Zone     string   `json:"zone,omitempty"`
 	PID      int      `json:"pid"`
 	URL      string   `json:"url"`
 	PeerAddr string   `json:"peer_addr"`

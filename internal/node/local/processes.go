@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"runtime"
 	"slices"
@@ -22,11 +21,12 @@ const stopGrace = 15 * time.Second
 
 // processes are the node processes of this machine.
 type processes struct {
+	launch func(argv []string, log *os.File) (Process, error)
 	logs   string
 	notes  io.Writer
 	failed chan error // the first node to end unasked
 
-	children []*os.Process
+	children []Process
 	folders  []string
 	running  sync.WaitGroup
 	stopping atomic.Bool
@@ -36,9 +36,9 @@ type processes struct {
 
 // newProcesses ties the calling goroutine to its thread until stop, because the kernel ends
 // the children when the thread that started them ends.
-func newProcesses(logs string, notes io.Writer) *processes {
+func newProcesses(launch func([]string, *os.File) (Process, error), logs string, notes io.Writer) *processes {
 	runtime.LockOSThread()
-	p := &processes{logs: logs, notes: notes, failed: make(chan error, 1), stopped: make(chan struct{})}
+	p := &processes{launch: launch, logs: logs, notes: notes, failed: make(chan error, 1), stopped: make(chan struct{})}
 	go boundLogs(logs, p.stopped)
 	return p
 }
@@ -56,17 +56,15 @@ func (p *processes) start(node *Node) error {
 		return err
 	}
 	defer log.Close()
-	cmd := exec.Command(node.Argv[0], node.Argv[1:]...)
-	cmd.Stdout, cmd.Stderr = log, log
-	cmd.SysProcAttr = endWithParent()
-	if err := cmd.Start(); err != nil {
+	process, err := p.launch(node.Argv, log)
+	if err != nil {
 		return fmt.Errorf("start %s: %w", node.ID, err)
 	}
-	node.PID = cmd.Process.Pid
-	p.children, p.folders = append(p.children, cmd.Process), append(p.folders, node.Data)
+	node.PID = process.ID()
+	p.children, p.folders = append(p.children, process), append(p.folders, node.Data)
 	id := node.ID
 	p.running.Go(func() {
-		switch err := cmd.Wait(); {
+		switch err := process.Wait(); {
 		case p.stopping.Load():
 		case err == nil:
 			p.finished.Store(id, true)
@@ -122,7 +120,7 @@ func (p *processes) signal(signals ...syscall.Signal) {
 // restarted lists the processes that hold a node's folder and are not children of this one.
 func (p *processes) restarted() (pids []int) {
 	for i, folder := range p.folders {
-		if pid := dirlock.Holder(folder); pid > 0 && pid != p.children[i].Pid {
+		if pid := dirlock.Holder(folder); pid > 0 && pid != p.children[i].ID() {
 			pids = append(pids, pid)
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"net/url"
 	"path/filepath"
 	"strconv"
+	"time"
 
 	"github.com/wick-cluster/wick/internal/cluster/peer"
 	"github.com/wick-cluster/wick/internal/media"
@@ -26,6 +27,7 @@ const (
 // cluster, and whatever it was for an old one.
 type Shape struct {
 	Nodes, Hosts, Port *int
+	Zones              *int // which, unlike the rest, a later run may change
 	Burn, BytesScale   *float64
 	Prices             *media.PriceList
 }
@@ -52,6 +54,9 @@ func (m *machine) describeCluster() (err error) {
 		err = m.Shape.matches(m.cluster, m.ClusterFile)
 	}
 	if err != nil {
+		return err
+	}
+	if err := m.dealZones(); err != nil {
 		return err
 	}
 	if own := m.cluster.Machine; own != nil && own.Host != m.Host {
@@ -81,6 +86,7 @@ func (s Shape) newCluster() (*clusterfile.File, error) {
 		Secrets: clusterfile.Secrets{Secret: peer.NewSecret()},
 		Profile: media.StandIn{Burn: *cmp.Or(s.Burn, new(1.0)), BytesScale: *cmp.Or(s.BytesScale, new(1.0)), Prices: *cmp.Or(s.Prices, &media.PriceList{})},
 		Members: members,
+		Created: time.Now().UTC(),
 	}
 	return f, f.Validate()
 }

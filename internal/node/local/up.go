@@ -19,10 +19,10 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/wick-cluster/wick/internal/catalog"
 	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/node/dirlock"
 	"github.com/wick-cluster/wick/internal/operate/api"
-	"github.com/wick-cluster/wick/internal/operate/catalog"
 	"github.com/wick-cluster/wick/internal/operate/clusterfile"
 	"github.com/wick-cluster/wick/internal/sleep"
 )
@@ -40,6 +40,8 @@ const (
 type Config struct {
 	Dir        string // the data folder
 	Executable string // the wick binary
+	// Launch starts a node's process. See the function of that name.
+	Launch func(argv []string, log *os.File) (Process, error)
 
 	// ClusterFile and Host pick this machine's part of a cluster that spans several.
 	// If they are empty, the whole cluster is here, and has the given Shape.
@@ -70,6 +72,7 @@ type machine struct {
 	Config
 	cluster *clusterfile.File
 	members []member.Member // those that run here
+	rezones bool            // the cluster has yet to learn of their zones
 	nodes   *processes
 	serving []Node // those that became ready, and have not been removed since
 	// lateManifest is the write of cluster.json that waits for room on a full disk.
@@ -112,7 +115,7 @@ func Up(ctx context.Context, cfg Config) error {
 		return nil
 	}
 
-	m.nodes = newProcesses(m.path("logs"), m.Notes)
+	m.nodes = newProcesses(m.Launch, m.path("logs"), m.Notes)
 	defer m.nodes.stop()
 	defer m.lateManifest.Wait()
 	ctx, cancel := context.WithCancel(ctx)
@@ -148,7 +151,7 @@ func (m *machine) checkStopped() error {
 func (m *machine) start(ctx context.Context) error {
 	var manifest Manifest
 	for _, self := range m.members {
-		node := Node{ID: self.ID.String(), Host: self.Host, URL: self.URL, PeerAddr: self.PeerAddr, Data: m.folder(self), Argv: m.argv(self)}
+		node := Node{ID: self.ID.String(), Host: self.Host, Zone: self.Zone, URL: self.URL, PeerAddr: self.PeerAddr, Data: m.folder(self), Argv: m.argv(self)}
 		if err := dirlock.ForgetRemoval(node.Data); err != nil {
 			return err
 		}
@@ -159,6 +162,9 @@ func (m *machine) start(ctx context.Context) error {
 	}
 	client, err := m.awaitNodes(ctx, &manifest)
 	if err != nil {
+		return err
+	}
+	if err := m.settleZones(ctx, client, manifest.Nodes); err != nil {
 		return err
 	}
 	postponed := m.Catalog != nil && m.waitsForBackup(ctx, manifest.Nodes[0])

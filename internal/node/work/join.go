@@ -82,7 +82,7 @@ func enrol(ctx context.Context, cfg Config, applicant directory.Applicant, locat
 	if err != nil {
 		return nil, err
 	}
-	net, err := peer.Listen(peer.Config{Credential: credential, Log: cfg.Log})
+	net, err := peer.Listen(peer.Config{Credential: credential, Stack: cfg.Peers, Log: cfg.Log})
 	if err != nil {
 		return nil, err
 	}

@@ -21,17 +21,20 @@ import (
 	"github.com/wick-cluster/wick/internal/dispatch/worker"
 	"github.com/wick-cluster/wick/internal/encode/ffmpeg"
 	"github.com/wick-cluster/wick/internal/encode/pool"
-	"github.com/wick-cluster/wick/internal/encode/source"
 	"github.com/wick-cluster/wick/internal/media"
 	"github.com/wick-cluster/wick/internal/node/encoders"
+	"github.com/wick-cluster/wick/internal/source"
 	"github.com/wick-cluster/wick/internal/storage/copies/client"
 	"github.com/wick-cluster/wick/internal/storage/copies/transfer"
+	"github.com/wick-cluster/wick/internal/tcp"
 )
 
 // Config describes a worker.
 type Config struct {
 	Join  []string // URLs of members
 	Token string
+	Host  string // the machine's name, if not its hostname
+	Zone  string // if set, that zone's viewers are the first to get this worker
 
 	Slots        int
 	EncodeMemory int64  // bytes that encodes may hold; zero picks a share of the memory
@@ -43,12 +46,14 @@ type Config struct {
 	FFmpeg       []string // ffmpeg programs; none by default, since to test one doubles the time to start
 
 	Listener net.Listener // if set, it serves /metrics and /readyz; Run closes it
+	Peers    tcp.Stack    // opens the sockets to members; nil means the machine's own
 	Version  string
 	Log      *slog.Logger
 }
 
 // Run runs a worker until ctx ends, and then hands its work over. It fails if it can't join, or once its token is revoked.
 func Run(ctx context.Context, cfg Config) error {
+	cfg.Host = cmp.Or(cfg.Host, hostname())
 	monitor := newMonitor(cfg.Listener)
 	defer monitor.close()
 	s, err := join(ctx, cfg, nil)
@@ -87,6 +92,7 @@ func (s *session) run(ctx context.Context, monitor *monitor) error {
 
 	sources := source.NewLibrary(source.Config{Members: s.members, Sums: s.Dir})
 	defer sources.Close()
+	source.RegisterMetrics(s.metrics)
 	memory := cmp.Or(s.EncodeMemory, encoders.DefaultMemory())
 	encoder, realVideo := encoders.Open(pool.Config{
 		Programs: s.Encoders, Slots: s.Slots, Memory: memory / 2, Sources: sources, Log: s.Log,
@@ -94,7 +100,7 @@ func (s *session) run(ctx context.Context, monitor *monitor) error {
 	}, s.StandInChild, ffmpeg.Config{Paths: s.FFmpeg, NoDefault: true})
 	defer encoder.Close()
 
-	auditor := audit.New(audit.Config{Members: s.members, CheckFirst: true, Notebook: s.Notebook, Log: s.Log})
+	auditor := audit.New(audit.Config{Members: s.members, CheckFirst: true, Notebook: s.Notebook, Host: s.Host, Log: s.Log})
 	if s.auditor != nil {
 		auditor.Inherit(s.auditor)
 	}
@@ -104,8 +110,8 @@ func (s *session) run(ctx context.Context, monitor *monitor) error {
 		Traffic: transfer.NewTraffic(), Shunned: &transfer.Shunned{}, Metrics: transfer.NewMetrics(s.metrics),
 	})
 	w := worker.New(worker.Config{
-		Slots: s.Slots, Memory: memory, Net: s.net, Consensus: s.cluster, Encoder: encoder, Copies: copies, Audit: auditor,
-		Host: hostname(), Needed: s.cluster.Builds, Log: s.Log, Metrics: s.metrics, StaleEpoch: worker.NewStaleEpochCounter(s.metrics),
+		Slots: s.Slots, Memory: memory, Net: s.net, Consensus: s.cluster, Shares: s.cluster.Shares, Encoder: encoder, Copies: copies, Audit: auditor,
+		Host: s.Host, Zone: s.Zone, Needed: s.cluster.Builds, Log: s.Log, Metrics: s.metrics, StaleEpoch: worker.NewStaleEpochCounter(s.metrics),
 	})
 	monitor.watch(s)
 

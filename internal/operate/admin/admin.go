@@ -10,23 +10,24 @@ import (
 	"log/slog"
 	"net/http"
 	"os"
-	"strconv"
 	"sync"
 	"time"
 
+	"github.com/wick-cluster/wick/internal/catalog/importer"
+	"github.com/wick-cluster/wick/internal/catalog/prune"
 	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/cluster/peer"
 	"github.com/wick-cluster/wick/internal/dispatch/wire"
-	"github.com/wick-cluster/wick/internal/encode/source"
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/media"
-	"github.com/wick-cluster/wick/internal/operate/admin/backup"
-	"github.com/wick-cluster/wick/internal/operate/admin/importer"
 	"github.com/wick-cluster/wick/internal/operate/admin/starts"
 	"github.com/wick-cluster/wick/internal/operate/api"
 	"github.com/wick-cluster/wick/internal/operate/clusterfile"
 	"github.com/wick-cluster/wick/internal/operate/story"
-	"github.com/wick-cluster/wick/internal/storage/decisions"
+	"github.com/wick-cluster/wick/internal/recovery/backup"
+	"github.com/wick-cluster/wick/internal/recovery/decisions"
+	"github.com/wick-cluster/wick/internal/saved"
+	"github.com/wick-cluster/wick/internal/settings"
 )
 
 const (
@@ -69,14 +70,18 @@ type Config struct {
 	Coordinator Coordinator
 	Sources     importer.Sources
 	List        func(ctx context.Context, prefix string) ([]string, error) // the objects in a bucket
-	Net         *peer.Network
-	Life        context.Context // ends when the node stops
-	Starts      func(context.Context) starts.Summary
-	Setbacks    func(context.Context) starts.Setbacks
-	AccessLogs  *story.Logs
-	Roster      Roster
-	Suspects    func() []media.TitleID // the titles that may have wrong bytes
-	Scratch     string                 // a folder in which to unpack a backup
+	// ReadStart gives up to so many bytes of a file that List has found.
+	ReadStart  func(ctx context.Context, location string, most int64) ([]byte, error)
+	Net        *peer.Network
+	Life       context.Context // ends when the node stops
+	Starts     func(context.Context) starts.Summary
+	Setbacks   func(context.Context) starts.Setbacks
+	AccessLogs *story.Logs
+	Traffic    Traffic
+	Pruner     *prune.Pruner
+	Roster     Roster
+	Suspects   func() []media.TitleID // the titles that may have wrong bytes
+	Scratch    string                 // a folder in which to unpack a backup
 	// DiskStalled reports whether the node's disk hangs.
 	DiskStalled func() bool
 	// DiskHangs tests the disk first, which takes seconds if it does hang.
@@ -85,11 +90,13 @@ type Config struct {
 	DiskFull func() bool
 	// Superseded reports whether the cluster has gone on in another history than this node's.
 	Superseded func() bool
-	// ArchiveLocation is where this node evicts to, if it does.
-	ArchiveLocation string
+	// Settings gives those that act on this node.
+	Settings func() *settings.Acting
 	// UnlistedFolder gives the archive of this node, as long as the ledger knows nothing of it.
 	UnlistedFolder func() *ledger.Archive
 	TryArchive     func(context.Context) error
+	// ArchiveReach, if set, gives the state of the archive.
+	ArchiveReach func() saved.ArchiveState
 	// FindLost names the nodes and folders that have tracks of a title which the ledger does not know.
 	FindLost func(context.Context, media.TitleID) ([]string, error)
 	// Variant describes a rendition.
@@ -98,16 +105,14 @@ type Config struct {
 	ProbeTracks func(ctx context.Context, film *media.Plan, location string) (media.Plan, []string, error)
 	// EverStored reports whether some node has stored copies of a title, though the ledger may not know it.
 	EverStored func(context.Context, media.TitleID) bool
-	// SourcePrefixes is where a title token may import from.
-	SourcePrefixes source.Prefixes
-	Decisions      *decisions.File
-	Archive        backup.Archive
+	Decisions  *decisions.File
+	Archive    backup.Archive
 
 	// MayAnswer reports whether the node's ledger has every revocation that has returned, by a time at the latest.
 	MayAnswer func(ctx context.Context, until time.Time) bool
 
-	// LendTrust has the node accept further authorities beside those in its ledger, until end is called.
-	LendTrust func([]peer.Authority) (end func())
+	// FileOnDisk reads the node's cluster file afresh.
+	FileOnDisk func() FileTrust
 
 	Process    func() api.Process
 	Restart    func() // has the node stop once its replies are done, and start again
@@ -125,20 +130,23 @@ type Handler struct {
 	mux         *http.ServeMux
 	operations  map[string]*api.Operation // by their patterns
 	largeBodies chan struct{}             // has one value for each that is being served
+	attempts    sync.Map                  // has the id of each that runs here
 }
 
 // New returns the API's handler.
 func New(cfg Config) *Handler {
 	h := &Handler{mux: http.NewServeMux(), operations: map[string]*api.Operation{}, largeBodies: make(chan struct{}, maxLargeBodies)}
-	h.decider = &decider{&guard{view: &view{&cfg}, operationOf: h.findOperation}}
+	h.decider = &decider{guard: &guard{view: &view{&cfg}, operationOf: h.findOperation}}
 	h.handlers = newHandlers(h.decider)
 	if err := os.RemoveAll(cfg.Scratch); err != nil {
 		h.Log.Warn("could not remove what an unfinished restore left", "error", err)
 	}
 	h.importing.serveImportsToPeers()
-	h.merger.serveDiskToPeers()
-	h.merger.serveAuthorityToPeers()
+	h.serveAttemptsToPeers()
+	h.merger.ServeDiskToPeers()
+	h.secrets.files.serveToPeers()
 	h.monitor.serveEmptinessToPeers()
+	h.catalog.serveSizesToPeers()
 	h.routeTitles()
 	h.routeCredentials()
 	h.routeCluster()
@@ -150,8 +158,7 @@ func New(cfg Config) *Handler {
 func (h *Handler) Run(ctx context.Context) {
 	var tasks sync.WaitGroup
 	tasks.Go(func() { h.signer.drawFirstKey(ctx) })
-	tasks.Go(func() { h.merger.keepDecisions(ctx) })
-	tasks.Go(func() { h.merger.mergeGivenUpDisks(ctx) })
+	tasks.Go(func() { h.merger.Run(ctx) })
 	tasks.Go(func() { h.leases.finishReductions(ctx) })
 	tasks.Wait()
 }
@@ -170,7 +177,6 @@ func (h *Handler) findOperation(r *http.Request) *api.Operation {
 func (h *Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	w.Header().Set("Cache-Control", "no-store")
 	w.Header().Set("X-Content-Type-Options", "nosniff")
-	w.Header().Set("Wick-Reads", strconv.Itoa(int(member.Newest))) // the commands of 0.4 import nothing without it
 	r = h.asCaller(w, r)
 	if err := h.authorize(r); err != nil {
 		h.refuse(w, r, err)

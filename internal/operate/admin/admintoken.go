@@ -16,7 +16,7 @@ import (
 
 const (
 	tokenPrefix     = ledger.TokenPrefix
-	tokenSetting    = tokenPrefix + "v1"
+	tokenSetting    = ledger.AdminToken
 	maxTokenGrace   = 30 * 24 * time.Hour
 	maxGraced       = 100 // tokens that are in their grace at once
 	adminTokenBytes = 32
@@ -103,9 +103,6 @@ func (h *tokenHandler) nextToken(grace time.Duration) (string, ledger.Setting, e
 	kept := present.retire(time.Now(), grace)
 	if len(kept) > maxGraced {
 		return "", ledger.Setting{}, refusal(http.StatusConflict, "%d tokens are in their grace already: wait, or rotate with none", maxGraced)
-	}
-	if h.mustDerive() {
-		return h.nextDerivedToken(grace)
 	}
 	token, setting := h.drawToken(kept)
 	return token, setting, err

@@ -3,9 +3,10 @@ package admin
 import (
 	"cmp"
 	"context"
-	"encoding/json"
+	"maps"
 	"net/http"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
@@ -13,52 +14,46 @@ import (
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/operate/api"
 	"github.com/wick-cluster/wick/internal/operate/clusterfile"
+	"github.com/wick-cluster/wick/internal/recovery/merger"
 )
 
-// "wick secret rotate" moves a running cluster to a new authority. The new secret never reaches the cluster:
+// "wick secret rotate" moves a running cluster to a new authority. Only cluster files say whom a node trusts, so
+// a node with an empty or an old ledger trusts as the others do. The ledger can only take trust away.
 //
-//  1. trustAuthority lists the old and the new authority in the ledger, and every node accepts both.
-//  2. The nodes restart in turn, each with a file of the new authority.
-//  3. keepAuthority ends the old one, and then replaces the admin token and the signing keys, which a
-//     holder of the old secret could read until then.
-//
-// Without the setting, a node trusts only the authority of its own file. So no file ever leads back to an old secret.
-// A node that starts on an empty folder with its new file therefore refuses those that have not restarted yet, and
-// can't get the setting from them. It can't tell them from holders of a retired secret, so the operator must: lendTrust.
+//  1. The command writes files that trust both authorities (cluster/peer/rotation.go). beginRotation only stores
+//     what nodes have derived from the old secret so far.
+//  2. The operator copies the files, and restarts the nodes.
+//  3. finishRotation revokes the old authority. It then replaces the admin token and the signing keys, which a holder
+//     of the old secret could read until then. The command writes files that trust only the new one.
+//  4. The operator copies those, or else a node that starts on an empty folder would trust the old secret until it
+//     has caught up.
 
-// AuthoritiesSetting lists the authorities that are trusted during a rotation.
-const AuthoritiesSetting = "authorities/v1"
-
-// Authorities reads that setting.
-func Authorities(l *ledger.Ledger) (trusted []peer.Authority) {
-	_ = readSetting(l, AuthoritiesSetting, &trusted) // only this file writes it
-	return trusted
+// RevokedAuthorities lists those that the ledger has ended.
+func RevokedAuthorities(l *ledger.Ledger) []peer.Authority {
+	var names []string
+	for _, setting := range l.Settings(ledger.RevokedAuthorityPrefix) {
+		names = append(names, setting.Name)
+	}
+	return AuthoritiesRevokedBy(names)
 }
 
-// Successions lists the rotations that the outgoing secret has signed.
-func Successions(l *ledger.Ledger) []peer.Succession {
-	value, _ := l.Setting(ledger.Successions)
-	return parseSuccessions(value)
-}
-
-func parseSuccessions(value []byte) (all []peer.Succession) {
-	_ = json.Unmarshal(value, &all) // none if there is no value
-	return all
-}
-
-// addSuccessions adds those of a backup or a disk to the ledger's, since a worker may have missed any of them.
-func (d *decider) addSuccessions(ctx context.Context, others []peer.Succession) error {
-	return d.note(ctx, func() (cmd ledger.Command, isNews bool) {
-		d.restOn(&cmd, ledger.Successions)
-		all := Successions(d.Ledger)
-		for _, s := range others {
-			if !slices.ContainsFunc(all, func(p peer.Succession) bool { return p.From == s.From && p.To == s.To }) {
-				all, isNews = append(all, s), true
-			}
+// AuthoritiesRevokedBy picks them from the names of any settings.
+func AuthoritiesRevokedBy(settings []string) (revoked []peer.Authority) {
+	for _, name := range settings {
+		text, found := strings.CutPrefix(name, ledger.RevokedAuthorityPrefix)
+		if authority, err := peer.ParseAuthority(text); found && err == nil {
+			revoked = append(revoked, authority)
 		}
-		cmd.Settings = []ledger.Setting{jsonSetting(ledger.Successions, all)}
-		return cmd, isNews
-	})
+	}
+	return revoked
+}
+
+func revokeAuthority(authority peer.Authority) ledger.Setting {
+	return ledger.Switch(ledger.RevokedAuthorityPrefix+authority.String(), true)
+}
+
+func hasSuccessor(l *ledger.Ledger, authority peer.Authority) bool {
+	return slices.ContainsFunc(merger.Successions(l), func(s peer.Succession) bool { return s.From == authority })
 }
 
 // secretHandler takes the cluster through a rotation of its secret.
@@ -67,77 +62,101 @@ type secretHandler struct {
 	signer    *signingHandler
 	takedowns *takedowns
 	tokens    *tokenHandler
+	files     *machineFiles
 }
 
-func (h *secretHandler) beginRotation(r *http.Request) error {
+func (h *secretHandler) mayRotate(r *http.Request) error {
 	callerOf(r.Context()).keyed = nil // a repeat has other commands, and is harmless
 	return cmp.Or(requireOperator(r), h.refuseInRecoveryMode("rotates no secret"))
 }
 
-func (h *secretHandler) trustAuthority(r *http.Request, req api.AuthorityRequest) (api.None, error) {
-	err := h.beginRotation(r)
-	if err != nil {
+func (h *secretHandler) beginRotation(r *http.Request, req api.AuthorityRequest) (api.None, error) {
+	if err := h.mayRotate(r); err != nil {
 		return api.None{}, err
 	}
 	if err := h.signer.inheritKeys(r.Context()); err != nil {
 		return api.None{}, err
 	}
-	_, err = h.submit(r.Context(), func(cmd *ledger.Command) error {
-		h.restOn(cmd, AuthoritiesSetting)
-		trusted := Authorities(h.Ledger)
-		for _, authority := range []peer.Authority{h.Net.Authority(), req.Authority} {
-			if !slices.Contains(trusted, authority) {
-				trusted = append(trusted, authority)
-			}
-		}
-		for _, from := range trusted { // there are several if a rotation was left unfinished
-			if next := (peer.Succession{From: from, To: req.Authority, Signature: req.Endorsement}); next.IsGenuine() {
-				h.restOn(cmd, ledger.Successions)
-				cmd.Settings = append(cmd.Settings, jsonSetting(ledger.Successions, append(Successions(h.Ledger), next)))
-			}
-		}
-		tokens, err := h.adminTokens()
-		cmd.Settings = append(cmd.Settings, jsonSetting(AuthoritiesSetting, trusted), tokens.setting())
+	_, err := h.submit(r.Context(), func(cmd *ledger.Command) error { // which rests on the token's setting already
+		tokens, err := h.adminTokens() // the first one derives from the secret, until the ledger has it
+		cmd.Settings = append(cmd.Settings, tokens.setting())
 		return err
 	})
-	return api.None{}, err
+	if err != nil {
+		return api.None{}, err
+	}
+	for _, from := range append(h.Net.Outgoing(), h.Net.Authority()) {
+		if next := (peer.Succession{From: from, To: req.Authority, Signature: req.Endorsement}); next.IsGenuine() {
+			return api.None{}, h.merger.AddSuccessions(r.Context(), []peer.Succession{next})
+		}
+	}
+	return api.None{}, nil
 }
 
-func (h *secretHandler) keepAuthority(r *http.Request, req api.AuthorityRequest) (api.None, error) {
-	err := h.beginRotation(r)
+func (h *secretHandler) finishRotation(r *http.Request, req api.AuthorityRequest) (result api.RotationResult, err error) {
 	grace, badGrace := signedLife("grace", req.Grace)
-	if err := cmp.Or(err, badGrace); err != nil {
-		return api.None{}, err
+	if err := cmp.Or(h.mayRotate(r), badGrace); err != nil {
+		return result, err
 	}
-	if req.Authority != h.Net.Authority() {
-		return api.None{}, refusal(http.StatusConflict, "%s does not run under that authority", h.Self)
+	if hasSuccessor(h.Ledger, req.Authority) {
+		return result, refusal(http.StatusConflict, `this cluster file has the secret that a rotation is to end, so nothing was changed: `+
+			`give the file that "wick secret rotate" wrote, or run that again`)
 	}
-	if err := h.set(r.Context(), jsonSetting(AuthoritiesSetting, []peer.Authority{req.Authority})); err != nil {
-		return api.None{}, err
+	ctx, cancel := context.WithTimeout(r.Context(), fileTrustTimeout)
+	defer cancel()
+	members := h.Consensus.Members()
+	answers := h.files.ask(ctx, members)
+	if err := checkAllRunUnder(req.Authority, answers); err != nil {
+		return result, err
 	}
-	if _, err := h.takedowns.awaitTakedown(r.Context()); err != nil {
-		return api.None{}, err
+	for _, node := range members {
+		if _, answered := answers[node]; answered {
+			continue
+		}
+		if h.Coordinator.View().Up.Has(node.ID) || 2*len(answers) <= len(members) {
+			return result, refusal(http.StatusServiceUnavailable, "%s has not said which file it runs on, so nothing was changed: repeat this", node.ID)
+		}
+		result.LeftOut = append(result.LeftOut, node.ID.String())
+	}
+	if err := h.revokeOutgoing(r.Context(), answers); err != nil {
+		return result, err
 	}
 	_, err = h.submit(r.Context(), func(cmd *ledger.Command) error {
 		_, token, err := h.tokens.nextToken(grace)
-		cmd.Settings = append(cmd.Settings, token, ledger.Setting{Name: AuthoritiesSetting})
+		cmd.Settings = append(cmd.Settings, token)
 		return cmp.Or(err, h.signer.addKeyRotation(cmd, grace))
 	})
-	return api.None{}, err
+	return result, err
 }
 
-// loanLimit ends the trust that a node was lent, if it does not notice that its caller has gone.
-const loanLimit = 5 * time.Minute
+// fileTrustTimeout outlasts the time after which a member that has frozen is said to be down.
+const fileTrustTimeout = 5 * time.Second
 
-func (h *secretHandler) lendTrust(r *http.Request, req api.TrustLoan) (api.None, error) {
-	ctx, cancel := context.WithTimeout(r.Context(), loanLimit)
-	defer cancel()
-	end := h.LendTrust(req.Authorities)
-	defer end()
-	if err := h.Consensus.Barrier(ctx); err != nil {
-		return api.None{}, refusal(http.StatusServiceUnavailable, "%s has not caught up: %v", h.Self, err)
+// checkAllRunUnder refuses to shut out a member that runs, now or at its next start.
+func checkAllRunUnder(authority peer.Authority, answers map[member.Member]nodeFiles) error {
+	const unchanged = "the old secret still works, since these machines "
+	if hosts := hostsWhose(answers, func(files nodeFiles) bool { return files.OnDisk.Own != authority }); hosts != nil {
+		return refusal(http.StatusConflict, unchanged+`lack their new cluster files: %s. Copy those, run "wick restart", and repeat this`, strings.Join(hosts, ", "))
 	}
-	return api.None{}, nil
+	if hosts := hostsWhose(answers, func(files nodeFiles) bool { return files.Running.Own != authority }); hosts != nil {
+		return refusal(http.StatusConflict, unchanged+`still run on their old cluster files: %s. Run "wick restart", and repeat this`, strings.Join(hosts, ", "))
+	}
+	return nil
+}
+
+// revokeOutgoing returns once no node that serves trusts an outgoing authority.
+func (h *secretHandler) revokeOutgoing(ctx context.Context, answers map[member.Member]nodeFiles) error {
+	outgoing := map[peer.Authority]ledger.Setting{}
+	for _, files := range answers {
+		for _, authority := range slices.Concat(files.Running.Outgoing, files.OnDisk.Outgoing) {
+			outgoing[authority] = revokeAuthority(authority)
+		}
+	}
+	delete(outgoing, h.Net.Authority()) // whatever a holder of the old secret has answered in a member's name
+	if err := h.set(ctx, slices.Collect(maps.Values(outgoing))...); err != nil {
+		return err
+	}
+	return h.takedowns.awaitTakedown(ctx)
 }
 
 // secretsPrefix starts the settings by which nodes say whether their cluster file has the secret.

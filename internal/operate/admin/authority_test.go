@@ -2,6 +2,7 @@ package admin
 
 import (
 	"context"
+	"net"
 	"net/http"
 	"testing"
 
@@ -9,23 +10,23 @@ import (
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/cluster/peer"
-	"github.com/wick-cluster/wick/internal/known"
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/operate/api"
+	"github.com/wick-cluster/wick/internal/recovery/merger"
 )
 
 // follows records a rotation from one secret to a new one.
 func (f *follower) follows(t *testing.T, old peer.Secret) peer.Secret {
 	next := peer.NewSecret()
 	s := peer.Succession{From: old.Authority(), To: next.Authority(), Signature: old.Endorse(next.Authority())}
-	f.sets(t, ledger.Successions, string(jsonSetting(ledger.Successions, append(Successions(f.leader), s)).Value))
+	f.sets(t, ledger.Successions, string(jsonSetting(ledger.Successions, append(merger.Successions(f.leader), s)).Value))
 	require.Contains(t, f.trustedAfter(old), next.Authority())
 	return next
 }
 
 // trustedAfter gives the authorities of a worker that knew only one, once it has asked this cluster.
 func (f *follower) trustedAfter(old peer.Secret) []peer.Authority {
-	return peer.WithSuccessors([]peer.Authority{old.Authority()}, Successions(f.leader))
+	return peer.WithSuccessors([]peer.Authority{old.Authority()}, merger.Successions(f.leader))
 }
 
 func TestARestoreBringsBackTheRotationsThatAWorkerMissed(t *testing.T) {
@@ -35,7 +36,7 @@ func TestARestoreBringsBackTheRotationsThatAWorkerMissed(t *testing.T) {
 	third := recovered.follows(t, second)
 	for range 2 {
 		recovered.restores(t, backup)
-		require.Len(t, Successions(recovered.leader), 2)
+		require.Len(t, merger.Successions(recovered.leader), 2)
 		require.Contains(t, recovered.trustedAfter(first), third.Authority())
 	}
 }
@@ -48,95 +49,83 @@ func TestAWorkerFollowsARotationThatNoRestoredBackupHas(t *testing.T) {
 	require.Contains(t, recovered.trustedAfter(first), second.Authority())
 }
 
-// backInMidRotation gives a cluster that trusts its old authority again, and a backup from after the rotation.
-// The other members answer with the given authorities, or not at all.
-func backInMidRotation(t *testing.T, old peer.Secret, others map[member.ID]peer.Authority) (*follower, api.Content) {
-	lost := newFollower(t)
-	both := jsonSetting(AuthoritiesSetting, []peer.Authority{old.Authority(), lost.follows(t, old).Authority()})
-	lost.sets(t, AuthoritiesSetting, string(both.Value))
-	midway := lost.leader.Applied()
-	lost.sets(t, AuthoritiesSetting, "")
-
-	recovered := lost.successor(t, midway)
-	recovered.hearsAuthorities(others)
-	return recovered, lost.backUp(t)
-}
-
-func (f *follower) hearsAuthorities(others map[member.ID]peer.Authority) {
-	call := f.handler.merger.callPeer
-	f.handler.merger.callPeer = func(ctx context.Context, to member.ID, path string, request, reply any) error {
-		authority, answers := others[to]
-		if path != authorityPath || !answers {
-			return call(ctx, to, path, request, reply)
+// hearsFiles has the other members answer with their files, or not at all.
+func (f *follower) hearsFiles(others map[member.ID]nodeFiles) {
+	f.handler.secrets.files.callPeer = func(_ context.Context, to member.ID, _ string, _, reply any) error {
+		files, answers := others[to]
+		if !answers {
+			return errCutOff
 		}
-		*reply.(*string) = authority.String()
+		*reply.(*nodeFiles) = files
 		return nil
 	}
 }
 
-func TestALaterBackupEndsARotationThatARecoveryBroughtBack(t *testing.T) {
-	old := peer.NewSecret()
-	recovered, backup := backInMidRotation(t, old, map[member.ID]peer.Authority{1: peer.NewSecret().Authority()})
-	recovered.restores(t, backup)
-	require.NotContains(t, Authorities(recovered.leader), old.Authority())
-	require.NotEmpty(t, Authorities(recovered.leader), "the status still asks for a rotation")
+// midway is the answer of a member that runs on the follower's authority, and still trusts an old one.
+func (f *follower) midway(old peer.Authority) nodeFiles {
+	both := FileTrust{Own: f.handler.Net.Authority(), Outgoing: []peer.Authority{old}}
+	return nodeFiles{Running: both, OnDisk: both}
 }
 
-func TestARestoreEndsNoAuthorityThatAMemberMayNeed(t *testing.T) {
-	old := peer.NewSecret()
-	for _, others := range []map[member.ID]peer.Authority{{1: peer.NewSecret().Authority(), 3: old.Authority()}, nil} {
-		recovered, backup := backInMidRotation(t, old, others)
-		recovered.restores(t, backup)
-		require.Contains(t, Authorities(recovered.leader), old.Authority())
-	}
+// newRotatingFollower has a client that calls the peer port with no token, as "wick secret rotate" does.
+func newRotatingFollower(t *testing.T) *follower {
+	f := newFollower(t)
+	f.peers.Net(2).Mux().Handle(peer.OperatorRoot, f.handler)
+	f.client = api.New(f.url, "")
+	f.client.HTTP = &http.Client{Transport: &http.Transport{
+		DisableKeepAlives: true,
+		DialContext:       func(ctx context.Context, _, _ string) (net.Conn, error) { return f.peers.DialAsOperator(ctx, 2) },
+	}}
+	return f
 }
 
-func TestARestoreEndsNoRotationThatIsUnderWay(t *testing.T) {
-	f, old := newFollower(t), peer.NewSecret()
-	before := f.backUp(t)
-	both := []peer.Authority{old.Authority(), f.follows(t, old).Authority()}
-	f.sets(t, AuthoritiesSetting, string(jsonSetting(AuthoritiesSetting, both).Value))
-	f.hearsAuthorities(map[member.ID]peer.Authority{1: both[1], 3: both[1]})
-	for _, backup := range []api.Content{before, f.backUp(t)} {
-		f.restores(t, backup)
-		require.Equal(t, both, Authorities(f.leader))
-	}
+func (f *follower) finishes(t *testing.T) (api.RotationResult, error) {
+	return f.client.FinishRotation(t.Context(), f.handler.Net.Authority(), 0)
 }
 
-func TestADiskEndsARotationThatARecoveryBroughtBack(t *testing.T) {
-	lost, old := newFollower(t), peer.NewSecret()
-	both := []peer.Authority{old.Authority(), lost.follows(t, old).Authority()}
-	lost.sets(t, AuthoritiesSetting, string(jsonSetting(AuthoritiesSetting, both).Value))
-	midway := lost.leader.Applied()
-	lost.sets(t, AuthoritiesSetting, "")
+func TestTheEndOfARotationOutlastsARecoveryThatBringsBackItsMiddle(t *testing.T) {
+	withEachSource(t, func(t *testing.T, keep func(*follower) func(*follower)) {
+		lost, old := newRotatingFollower(t), peer.NewSecret()
+		lost.follows(t, old)
+		midway := lost.leader.Applied()
+		lost.hearsFiles(map[member.ID]nodeFiles{1: lost.midway(old.Authority())})
+		_, err := lost.finishes(t)
+		require.NoError(t, err)
 
-	disk, recovered := lost.takeNote(t), lost.successor(t, midway)
-	recovered.hearsAuthorities(map[member.ID]peer.Authority{1: both[1], 3: both[1]})
-	recovered.returnsWith(t, disk)
-	known.Bug(t, "should not contain", func(t require.TestingT) {
-		require.NotContains(t, Authorities(recovered.leader), old.Authority())
+		recovered := lost.successor(t, midway)
+		keep(lost)(recovered)
+		require.Equal(t, []peer.Authority{old.Authority()}, RevokedAuthorities(recovered.leader))
 	})
 }
 
-func TestOnlyTheOperatorLendsTrustAndOnlyForItsRequest(t *testing.T) {
-	f, loan := newFollower(t), api.TrustLoan{Authorities: []peer.Authority{peer.NewSecret().Authority()}}
-	var lent []peer.Authority
-	ended := 0
-	f.handler.LendTrust = func(authorities []peer.Authority) func() {
-		lent = authorities
-		return func() { ended++ }
+func TestARotationEndsOnlyOnceEveryLiveMemberHasAndRunsItsNewFile(t *testing.T) {
+	f, old := newRotatingFollower(t), peer.NewSecret().Authority()
+	current, stale := f.midway(old), FileTrust{Own: old}
+	for advice, others := range map[string]map[member.ID]nodeFiles{
+		"lack their new cluster files: h3":          {1: current, 3: {Running: stale, OnDisk: stale}},
+		"lack their new cluster files: h1":          {1: {Running: current.Running, OnDisk: stale}},
+		"still run on their old cluster files: h1.": {1: {Running: stale, OnDisk: current.OnDisk}},
+		"n1 has not said which file it runs on":     {3: current},
+	} {
+		f.hearsFiles(others)
+		_, err := f.finishes(t)
+		require.ErrorContains(t, err, advice)
+		require.Empty(t, RevokedAuthorities(f.leader))
 	}
-	require.True(t, api.HasStatus(f.client.LendTrust(t.Context(), loan.Authorities), http.StatusForbidden), "the admin token")
-	require.Empty(t, lent)
-
-	r := f.request(t.Context(), "POST /authorities/loan", nil)
-	_, err := f.handler.secrets.lendTrust(r, loan)
+	f.hearsFiles(map[member.ID]nodeFiles{1: current})
+	_, err := api.New(f.url, f.file.FirstToken()).FinishRotation(t.Context(), current.Running.Own, 0)
+	requireRefusal(t, err, http.StatusForbidden, "not the admin token")
+	result, err := f.finishes(t)
 	require.NoError(t, err)
-	require.Equal(t, loan.Authorities, lent)
-	require.Equal(t, 1, ended)
+	require.Equal(t, []string{"n3"}, result.LeftOut)
+}
 
-	f.change(func() { f.cutOff = true })
-	_, err = f.handler.secrets.lendTrust(r, loan)
-	require.True(t, api.HasStatus(err, http.StatusServiceUnavailable))
-	require.Equal(t, 2, ended)
+func TestNoRestoreEndsTheAuthorityThatItsNodeRunsUnder(t *testing.T) {
+	later := newFollower(t)
+	back := later.successor(t, 1)
+	ended := revokeAuthority(back.handler.Net.Authority())
+	later.sets(t, ended.Name, string(ended.Value))
+	_, err := back.holder().Restore(t.Context(), later.backUp(t))
+	requireRefusal(t, err, http.StatusConflict, "give every machine its newest file")
+	require.Empty(t, RevokedAuthorities(back.leader))
 }

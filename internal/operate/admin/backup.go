@@ -6,16 +6,18 @@ import (
 	"io"
 	"net/http"
 	"strings"
-	"sync"
 	"time"
 
+	"github.com/wick-cluster/wick/internal/catalog/prune"
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/ledger/readlease"
 	"github.com/wick-cluster/wick/internal/media"
-	"github.com/wick-cluster/wick/internal/operate/admin/backup"
 	"github.com/wick-cluster/wick/internal/operate/admin/roster"
 	"github.com/wick-cluster/wick/internal/operate/api"
 	"github.com/wick-cluster/wick/internal/operate/clusterfile"
+	"github.com/wick-cluster/wick/internal/recovery/backup"
+	"github.com/wick-cluster/wick/internal/recovery/merger"
+	"github.com/wick-cluster/wick/internal/recovery/schedule"
 	"github.com/wick-cluster/wick/internal/serve/drm"
 	"github.com/wick-cluster/wick/internal/sleep"
 )
@@ -23,25 +25,17 @@ import (
 // backupHandler makes and restores backups of the ledger.
 type backupHandler struct {
 	*decider
-	merger    *merger
 	takedowns *takedowns
-	restoring sync.Mutex
+	restoring chan struct{} // is full during a restore, which takes many commits
 }
 
 // sendBackup streams the ledger as of some moment after the request arrived.
 func (h *backupHandler) sendBackup(w http.ResponseWriter, r *http.Request) {
-	err := h.authorizeAfresh(r)
-	if err == nil {
-		err = h.refuseInRecoveryMode("makes no backup")
-	}
-	if err != nil {
+	if err := h.authorizeAfresh(r); err != nil {
 		h.refuse(w, r, err)
 		return
 	}
-	key := h.backupKey(r)
-	snapshot, err := betweenChanges(r.Context(), h.view, func() (io.ReadCloser, error) {
-		return h.Ledger.Backup(h.origin(), key.Seal, key.SealSetting)
-	})
+	snapshot, err := h.snapshot(r.Context())
 	if err != nil {
 		h.refuse(w, r, err)
 		return
@@ -54,16 +48,57 @@ func (h *backupHandler) sendBackup(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
+// Backup gives one that has all that was decided before the call.
+func (h *Handler) Backup(ctx context.Context) (io.ReadCloser, error) {
+	if err := h.current(ctx); err != nil {
+		return nil, err
+	}
+	if !h.MayAnswer(ctx, time.Now().Add(barrierTimeout)) {
+		return nil, errors.New("its ledger may lack takedowns")
+	}
+	return h.backups.snapshot(ctx)
+}
+
+func (h *backupHandler) snapshot(ctx context.Context) (io.ReadCloser, error) {
+	if err := h.refuseUntilServing("makes no backup"); err != nil {
+		return nil, err
+	}
+	key := backup.Key{Seals: h.Cluster.Identity().BackupKey}
+	return betweenChanges(ctx, h.view, func() (io.ReadCloser, error) {
+		origin := h.origin()
+		if h.Ledger.Upgraded() { // or a node of the last release would refuse the backup
+			origin.Made = time.Now().Unix()
+		}
+		return h.Ledger.Backup(origin, key.Seal, key.SealSetting)
+	})
+}
+
+// scheduledBackups is nil unless the operator has asked for some.
+func (v *view) scheduledBackups() *api.Backups {
+	plan := v.Settings().Backups
+	if plan.Location == "" {
+		return nil
+	}
+	state := schedule.Read(v.Ledger, plan)
+	last := state.Last()
+	b := &api.Backups{Location: plan.Location, Every: plan.Every.Seconds(), Last: last.Made, Bytes: last.Bytes, Failure: state.Failure}
+	if !last.Made.IsZero() {
+		b.Age = max(0, time.Since(last.Made).Seconds())
+	}
+	return b
+}
+
 func (h *backupHandler) restoreBackup(w http.ResponseWriter, r *http.Request) {
 	result, err := h.receiveBackup(w, r)
 	if err == nil {
 		h.removeRevoked(r.Context())
-		_, err = h.takedowns.awaitTakedown(r.Context())
+		err = h.takedowns.awaitTakedown(r.Context())
 	}
-	if err != nil {
+	if err != nil && !onlyAbsentMayServe(err) {
 		h.refuse(w, r, err)
 		return
 	}
+	result.AbsentNodes = h.absentNodes()
 	writeJSON(w, http.StatusOK, result)
 }
 
@@ -83,8 +118,8 @@ func (h *backupHandler) receiveBackup(w http.ResponseWriter, r *http.Request) (a
 // restoreInTurn may outlive its request.
 func (h *backupHandler) restoreInTurn(r *http.Request, b *backup.Backup) (api.RestoreResult, error) {
 	defer b.Close()
-	h.restoring.Lock()
-	defer h.restoring.Unlock()
+	h.restoring <- struct{}{}
+	defer func() { <-h.restoring }()
 	if err := h.authorize(r); err != nil { // which may have changed meanwhile
 		return api.RestoreResult{}, err
 	}
@@ -94,7 +129,7 @@ func (h *backupHandler) restoreInTurn(r *http.Request, b *backup.Backup) (api.Re
 }
 
 func (h *backupHandler) mergeBackup(ctx context.Context, b *backup.Backup) (_ api.RestoreResult, err error) {
-	if err := h.merger.mergeDisks(ctx); err != nil {
+	if err := h.beginToReopen(ctx); err != nil {
 		return api.RestoreResult{}, err
 	}
 	restore, err := b.Into(h.asTarget(ctx, h.backupKey(callerOf(ctx).Request)))
@@ -111,6 +146,10 @@ func (h *backupHandler) mergeBackup(ctx context.Context, b *backup.Backup) (_ ap
 		return api.RestoreResult{}, refusal(http.StatusConflict, "title %s has other media in the backup than in the cluster, and the backup is "+
 			"not known to be this cluster's, so nothing was restored: restore it before any import", plan.Unrelated)
 	}
+	if restore.Source.Credentials[revokeAuthority(h.Net.Authority()).Name] != nil { // the merge would stop this node
+		return api.RestoreResult{}, refusal(http.StatusConflict, "the backup is from after a rotation of the secret, and %s runs on a cluster file "+
+			"from before it, so nothing was restored: give every machine its newest file, start its nodes again, and repeat this", h.Self)
+	}
 	if reused := restore.ReusedIDs(h.Consensus.Members()); len(reused) > 0 {
 		return api.RestoreResult{}, refusal(http.StatusConflict, "the backup has removed other machines under the ids of these members, so nothing was restored: %s. "+
 			"Remove them, restore, and join their machines again", strings.Join(reused, ", "))
@@ -121,39 +160,43 @@ func (h *backupHandler) mergeBackup(ctx context.Context, b *backup.Backup) (_ ap
 		}
 	}()
 	result := &restore.Result
-	if err := h.set(ctx, h.Ledger.BeginRestore(h.Self)); err != nil {
+	if err := h.set(ctx, h.Ledger.BeginRestore(h.Self), prune.ForgetCalendar()); err != nil {
 		return *result, err
 	}
-	if restore.Trusted && h.lacksLeasesOf(restore) {
-		if err := h.merger.noteLostLeases(ctx, new(readlease.RecordOf(b.Ledger)), restore.Source); err != nil {
+	if err := h.weighBackup(ctx, b, restore); err != nil {
+		return *result, err
+	}
+	if restore.Trusted && h.merger.LacksLeasesOf(restore) {
+		if err := h.merger.NoteLostLeases(ctx, new(readlease.RecordOf(b.Ledger)), restore.Source); err != nil {
 			return *result, err
 		}
 	}
-	source := merging{Source: restore.Source, unrecorded: restore.Trusted && restore.Unstamped, stale: true, joins: b.Joins()}
-	source.reopened = ledger.LastReopened(b.Setting)
-	source.beforeRecovery = b.AwaitsRestore(h.Consensus.History())
-	if err := h.merger.merge(ctx, source, plan, result); err != nil {
+	source := merger.Incoming{Source: restore.Source, Unrecorded: restore.Trusted && restore.Unstamped, Stale: true, Joins: b.Joins()}
+	source.Reopened = ledger.LastReopened(b.Setting)
+	source.BeforeRecovery = b.AwaitsRestore(h.Consensus.History())
+	if err := h.merger.Merge(ctx, source, plan, result); err != nil {
 		return *result, err
 	}
 	callerOf(ctx).byFile = true // the merge may have revoked the caller's token, and the rest decides nothing
 	if restore.Trusted {
-		if err := h.restoreReadLease(ctx, b.Ledger); err != nil {
+		if err := h.merger.RestoreReadLease(ctx, b.Ledger); err != nil {
 			return *result, err
 		}
-		if err := h.addSuccessions(ctx, Successions(b.Ledger)); err != nil {
-			return *result, err
-		}
-		if err := h.merger.endOldAuthorities(ctx, b.Ledger); err != nil {
+		if err := h.merger.AddSuccessions(ctx, merger.Successions(b.Ledger)); err != nil {
 			return *result, err
 		}
 	}
 	if err := h.nameTitles(plan, result); err != nil {
 		return *result, err
 	}
-	if err := restore.Records(); err != nil {
+	if mayServe := h.awaitsRestore() && h.Ledger.Doubts().Backup == nil; mayServe && restore.Trusted && restore.IsLarge() {
+		err = restore.RecordsByPopularity(ctx, h.Archive)
+	} else {
+		err = restore.Records()
+	}
+	if err != nil {
 		return *result, err
 	}
-	result.Reopened = h.awaitsRestore()
 	addEvicted := func() {
 		if _, err := restore.Evicted(h.Life, h.Archive); err != nil {
 			result.Unsearched = err.Error()
@@ -162,7 +205,7 @@ func (h *backupHandler) mergeBackup(ctx context.Context, b *backup.Backup) (_ ap
 	if restore.Trusted { // or a viewer could have an evicted segment saved anew, before it has its record back
 		addEvicted()
 	}
-	if err := h.set(ctx, append(h.reopening(h.Consensus.History()), ledger.Switch(ledger.Restoring, false))...); err != nil {
+	if err := h.endRestore(ctx, result); err != nil {
 		return *result, err
 	}
 	if !restore.Trusted { // copying another cluster's objects takes long, and must not hold up eviction
@@ -172,7 +215,7 @@ func (h *backupHandler) mergeBackup(ctx context.Context, b *backup.Backup) (_ ap
 	return *result, nil
 }
 
-// nameTitles lists those that need the operator after a merge.
+// nameTitles counts the restored titles, and lists those that need the operator after a merge.
 func (h *backupHandler) nameTitles(plan *backup.Plan, result *api.RestoreResult) error {
 	disputed, disputedErr := h.Ledger.Disputed(maxDisputed)
 	for _, id := range disputed {
@@ -184,15 +227,15 @@ func (h *backupHandler) nameTitles(plan *backup.Plan, result *api.RestoreResult)
 		return err == nil
 	})
 	var err error
-	result.LeftOut, err = plan.LeftOut(h.Ledger)
+	result.Titles, result.LeftOut, err = plan.Outcome(h.Ledger)
 	return errors.Join(disputedErr, err)
 }
 
 // abandonRestore lets eviction go on after a restore that failed. It keeps trying, since the cause may be a lost majority.
 func (h *backupHandler) abandonRestore() {
 	abandon := func() error {
-		h.restoring.Lock()
-		defer h.restoring.Unlock()
+		h.restoring <- struct{}{}
+		defer func() { <-h.restoring }()
 		if err := h.current(h.Life); err != nil || h.Ledger.Restorer() != h.Self {
 			return err
 		}

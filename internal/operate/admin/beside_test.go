@@ -25,7 +25,8 @@ func TestALaterImportThatChangesNothingIsADecisionToo(t *testing.T) {
 		const expired = "id,source,available_until\nexpired,old.mp4,2020-01-01\n"
 		f.mustImport(t, expired)
 		meanwhile(func() { assert.Equal(t, 1, f.mustImport(t, expired).Unchanged) })
-		f.mustImport(t, "id,source,available_until\nexpired,old.mp4,none\nnew,new.mp4,\n")
+		_, err := f.importCSV(t, "id,source,available_until\nexpired,old.mp4,none\nnew,new.mp4,\n")
+		requireRefusal(t, err, http.StatusPreconditionFailed, "about expired stands")
 		require.Equal(t, api.Expired, f.mustTitle(t, "expired").State)
 	})
 }
@@ -36,7 +37,8 @@ func TestATitleThatIsMadeDuringAnImportKeepsItsValues(t *testing.T) {
 			_, err := f.client.PutTitle(t.Context(), "new", api.TitleChange{Source: new("/library/new.mp4"), Name: new("Later")})
 			assert.NoError(t, err)
 		})
-		result := f.mustImport(t, "id,source,name,popularity\nnew,new.mp4,Earlier,7\n")
+		result, err := f.importCSV(t, "id,source,name,popularity\nnew,new.mp4,Earlier,7\n")
+		requireRefusal(t, err, http.StatusPreconditionFailed, "about new stands")
 		title := f.mustTitle(t, "new")
 		require.Equal(t, []any{0, "Later", 7.0}, []any{result.Added, title.Name, title.Popularity})
 	})

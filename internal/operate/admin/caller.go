@@ -13,6 +13,7 @@ import (
 	"github.com/wick-cluster/wick/internal/ledger/commit"
 	"github.com/wick-cluster/wick/internal/media"
 	"github.com/wick-cluster/wick/internal/operate/api"
+	"github.com/wick-cluster/wick/internal/recovery/merger"
 )
 
 // A request can commit long after it was sent: it may lie in the socket of a paused node, its body may come
@@ -64,12 +65,7 @@ var errGone = refusal(http.StatusServiceUnavailable, "the client has hung up, so
 // decider commits a request's changes, provided that its token and its place still hold.
 type decider struct {
 	*guard
-}
-
-// restOn makes a command depend on a setting as it is now. Call it before the setting is read.
-func (d *decider) restOn(cmd *ledger.Command, name string) {
-	value, _ := d.Ledger.Setting(name)
-	cmd.If = append(cmd.If, ledger.Setting{Name: name, Value: value})
+	merger *merger.Merger
 }
 
 // restOnRoom makes a command depend on there being room for one more setting of a kind, and reports whether
@@ -81,9 +77,7 @@ func (d *decider) restOnRoom(cmd *ledger.Command, prefix string, limit int, coun
 			limit++
 		}
 	}
-	if d.Ledger.Has(member.Version7) {
-		cmd.IfFewer = append(cmd.IfFewer, ledger.Count{Prefix: prefix, Settings: limit})
-	}
+	cmd.IfFewer = append(cmd.IfFewer, ledger.Count{Prefix: prefix, Settings: limit})
 	return len(present) < limit
 }
 
@@ -116,9 +110,7 @@ func (d *decider) decideBare(ctx context.Context, work func(*ledger.Command) err
 	for {
 		result, err := d.submit(ctx, func(cmd *ledger.Command) error {
 			cmd.Since = d.Ledger.Applied()
-			if d.Ledger.Has(member.Version7) {
-				cmd.Requires = ledger.Everything
-			}
+			cmd.Requires = ledger.Everything
 			err := work(cmd)
 			if len(unmade) > 0 {
 				cmd.KeepTitles(unmade)
@@ -226,7 +218,7 @@ func (d *decider) workOut(ctx context.Context, work func(*ledger.Command) error)
 		return cmd, outcomeUnknown(err)
 	}
 	if c := callerOf(ctx); c != nil {
-		d.restOn(&cmd, d.settingOf(bearer(c.Request)))
+		d.Ledger.RestOn(&cmd, d.settingOf(bearer(c.Request)))
 		if err := d.checkCaller(c); err != nil {
 			return cmd, err
 		}
@@ -251,6 +243,9 @@ func (d *decider) commitFor(ctx context.Context, cmd ledger.Command) (*ledger.Re
 	subject := string(cmd.Once)
 	if subject == "" && len(cmd.Edits)+len(cmd.Delete) > 0 {
 		subject = ofTitles
+	}
+	if err := d.enterAttempt(ctx, c.keyed); err != nil {
+		return nil, err
 	}
 	c.keyed.hasSent.Store(true)
 	var count func()

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wick-cluster/wick/internal/ledger"
+	"github.com/wick-cluster/wick/internal/ledger/merge"
 	"github.com/wick-cluster/wick/internal/operate/api"
 )
 
@@ -19,6 +20,9 @@ func (f *follower) request(ctx context.Context, route string, body io.Reader) *h
 	method, path, _ := strings.Cut(route, " ")
 	r := httptest.NewRequestWithContext(ctx, method, "/api/v1"+path, body)
 	r.Header.Set("Authorization", "Bearer "+f.client.Token())
+	if strings.HasPrefix(route, "POST /tokens/") || route == "POST /keys/rotate" { // which always need a place
+		r.Header.Set(api.PlaceHeader, merge.Stamp{TermID: merge.TermID(f.History()), Index: f.leader.Applied()}.String())
+	}
 	return r
 }
 

@@ -8,14 +8,16 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"strings"
 	"time"
 
+	"github.com/wick-cluster/wick/internal/catalog"
+	"github.com/wick-cluster/wick/internal/catalog/importer"
+	"github.com/wick-cluster/wick/internal/catalog/revise"
 	"github.com/wick-cluster/wick/internal/encode/recipe"
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/media"
-	"github.com/wick-cluster/wick/internal/operate/admin/importer"
 	"github.com/wick-cluster/wick/internal/operate/api"
-	"github.com/wick-cluster/wick/internal/operate/catalog"
 )
 
 // A bulkChange is something that one request does to all the titles that it names, or to none.
@@ -74,7 +76,7 @@ func (h *changeHandler) forEach(change bulkChange, add func(ctx context.Context,
 }
 
 func (h *changeHandler) deleteOne(r *http.Request) (api.IDs, error) {
-	return h.forEach(deleting, h.deleteTitle)(r, api.IDs{IDs: []string{r.PathValue("id")}})
+	return h.takedowns.namingDoubles(h.forEach(deleting, h.deleteTitle))(r, api.IDs{IDs: []string{r.PathValue("id")}})
 }
 
 // pin puts a title at the head of prewarm. Each pin holds its time, so that they are warmed in the order given.
@@ -100,7 +102,9 @@ func (h *changeHandler) unpin(ctx context.Context, id string, cmd *ledger.Comman
 		return err
 	}
 	for revision := 1; revision <= title.ID.Revision(); revision++ {
-		cmd.Settings = append(cmd.Settings, ledger.Setting{Name: ledger.WarmPrefix + string(title.ID.At(revision))})
+		for _, prefix := range []string{ledger.WarmPrefix, ledger.WarmPreparedPrefix} {
+			cmd.Settings = append(cmd.Settings, ledger.Setting{Name: prefix + string(title.ID.At(revision))})
+		}
 	}
 	cmd.Edits = append(cmd.Edits, ledger.Edit{ID: title.ID.Base(), Warm: new(false)})
 	return nil
@@ -152,7 +156,11 @@ func (h *changeHandler) deleteTitle(ctx context.Context, id string, cmd *ledger.
 			return err
 		}
 	}
-	cmd.Delete = append(cmd.Delete, ledger.Deletion{ID: title.ID, Whole: whole})
+	deletion := ledger.Deletion{ID: title.ID, Whole: whole}
+	if whole && h.Ledger.Upgraded() { // a takedown does not wait for the end of an upgrade
+		deletion.Removed, deletion.From, deletion.Until = revise.RemovedKinds(title), title.From, title.Until
+	}
+	cmd.Delete = append(cmd.Delete, deletion)
 	return nil
 }
 
@@ -194,6 +202,9 @@ func (h *changeHandler) putTitle(w http.ResponseWriter, r *http.Request) {
 	if err == nil {
 		var title api.Title
 		title, err = h.catalog.detail(r.Context(), r.PathValue("id"), false, nil)
+		if api.HasStatus(err, http.StatusNotFound) { // the change was made, and a deletion followed it
+			title, err = api.Title{ID: r.PathValue("id"), State: api.Deleted}, nil
+		}
 		reply = title
 		restricted := title.State != api.Available || !title.AvailableUntil.IsZero() || title.Protected
 		if err == nil && !added && restricted {
@@ -233,7 +244,12 @@ func (h *changeHandler) changeTitle(r *http.Request) (added bool, err error) {
 			return false, err
 		}
 		if !hasMedia {
-			return false, h.editWithKeys(r.Context(), protection, importer.EditOf(&row, change.Withdrawn))
+			edit := importer.EditOf(&row, change.Withdrawn)
+			err := h.editWithKeys(r.Context(), protection, edit)
+			if restricts := protection != nil || mayRestrict(edit); restricts && err == nil {
+				err = h.takedowns.checkDoubles(r.Context(), row.ID)
+			}
+			return false, err
 		}
 	}
 	if !hasMedia {
@@ -310,7 +326,8 @@ func rowOf(id string, c *api.TitleChange) (row catalog.Row, err error) {
 			return row, errors.New(`its "source" is empty: give it, or leave it out`)
 		}
 	}
-	row.Layout, row.Profile = c.Layout, c.Profile
+	row.Layout, row.Profile, row.CopyOf = c.Layout, c.Profile, media.TitleID(c.CopyOf)
+	row.Take, row.Leave = strings.Join(c.Take, " "), strings.Join(c.Leave, " ")
 	start, badStart := momentOf("start", c.Start)
 	end, badEnd := momentOf("end", c.End)
 	row.Preparation = catalog.Preparation{Start: start, End: end, Loudness: c.Loudness}

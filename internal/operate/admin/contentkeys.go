@@ -8,11 +8,10 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/wick-cluster/wick/internal/cluster/member"
+	"github.com/wick-cluster/wick/internal/catalog/importer"
+	"github.com/wick-cluster/wick/internal/catalog/protect"
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/media"
-	"github.com/wick-cluster/wick/internal/operate/admin/importer"
-	"github.com/wick-cluster/wick/internal/operate/admin/protect"
 	"github.com/wick-cluster/wick/internal/operate/api"
 	"github.com/wick-cluster/wick/internal/serve/drm"
 )
@@ -122,14 +121,17 @@ func keyServerFault(err error) error {
 }
 
 func (k *contentKeys) newKeys(ctx context.Context, request *protect.Request, id media.TitleID) (media.Protection, error) {
+	if request.HasUHD() { // a node of version 9 would encrypt the same URLs with the key of HD
+		if err := k.Ledger.AwaitUpgrade(ctx); err != nil {
+			return "", refusal(http.StatusConflict, "no title can get a key for UHD, or new keys from a key server, yet: %v", err)
+		}
+	}
 	keys, err := request.KeysFor(ctx, id)
 	if err != nil {
 		return "", keyServerFault(err)
 	}
-	if k.Ledger.Has(member.Version7) { // an older node would serve other bytes under the same tag
-		for i, set := range keys.Sets {
-			keys.Sets[i] = set.ClassedBySize()
-		}
+	for i, set := range keys.Sets {
+		keys.Sets[i] = set.ClassedBySize()
 	}
 	return k.vault.Wrap(keys)
 }
@@ -138,9 +140,6 @@ func (k *contentKeys) newKeys(ctx context.Context, request *protect.Request, id 
 func (k *contentKeys) ensureWrappingKey(ctx context.Context) error {
 	if len(k.Ledger.Settings(ledger.WrappingPrefix)) > 0 {
 		return nil
-	}
-	if err := k.Ledger.AwaitVersion(ctx, member.Version5); err != nil { // the last release would not seal it in a backup
-		return refusal(http.StatusConflict, "%v", err)
 	}
 	return k.set(ctx, drm.NewWrappingKey())
 }

@@ -8,7 +8,7 @@ import (
 )
 
 // Every change that a request commits is logged by the node that took the request, with the token
-// that asked for it. docs/tokens.md describes the lines.
+// that asked for it. docs/cluster/tokens.md describes the lines.
 
 const (
 	decisionMessage = "decided"

@@ -2,6 +2,7 @@ package admin
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/hex"
 	"fmt"
@@ -11,17 +12,17 @@ import (
 	"strings"
 	"time"
 
+	"github.com/wick-cluster/wick/internal/catalog/importer"
+	"github.com/wick-cluster/wick/internal/catalog/revise"
 	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/dispatch/wire"
 	"github.com/wick-cluster/wick/internal/encode/cenc"
 	"github.com/wick-cluster/wick/internal/encode/recipe"
-	"github.com/wick-cluster/wick/internal/encode/source"
-	"github.com/wick-cluster/wick/internal/encode/source/renew"
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/media"
-	"github.com/wick-cluster/wick/internal/operate/admin/importer"
 	"github.com/wick-cluster/wick/internal/operate/api"
-	"github.com/wick-cluster/wick/internal/serve/drm"
+	"github.com/wick-cluster/wick/internal/source"
+	"github.com/wick-cluster/wick/internal/source/renew"
 )
 
 // lastDate is the last moment that RFC 3339 can write. The end of 9999-12-31, which stands for "never", lies just beyond it.
@@ -57,7 +58,19 @@ func (h *titleHandler) title(r *http.Request) (api.Title, error) {
 			down.Add(id)
 		}
 	}
-	return h.detail(r.Context(), r.PathValue("id"), isStale(r), down)
+	reply, err := h.detail(r.Context(), r.PathValue("id"), isStale(r), down)
+	if err != nil || !asksForUsage(r) {
+		return reply, err
+	}
+	title, err := h.findTitle(r.Context(), r.PathValue("id"))
+	if err != nil {
+		return reply, err
+	}
+	usage, _, err := h.usageOf(r.Context(), title)
+	if err == nil {
+		reply.Usage = &usage[0]
+	}
+	return reply, err
 }
 
 // detail describes a title in full. If it may be stale, the coordinator is not asked for its health.
@@ -69,16 +82,7 @@ func (h *titleHandler) detail(ctx context.Context, id string, stale bool, down m
 	reply = describe(title)
 	reply.Keys = h.describeKeys(title)
 	reply.Encoder, reply.Tracks = title.Plan.Build, importer.Describe(title)
-	if title.Plan.Source != nil {
-		reply.Source, reply.SourceDigested = source.Redact(title.Plan.Source.Location), title.Plan.Source.Digest != nil
-		options := recipe.OptionsOf(&title.Plan)
-		reply.Layout, reply.Profile = options.Layout, options.Profile.Name
-		prepared := options.Preparation
-		reply.Start, reply.End, reply.Loudness = ifSet(prepared.Start.Seconds()), ifSet(prepared.End.Seconds()), ifSet(prepared.Loudness)
-		for _, cue := range prepared.Cues.List() {
-			reply.Cues = append(reply.Cues, cue.Seconds())
-		}
-	}
+	describeSource(&reply, title)
 	reply.Revisions, err = h.revisions(title.ID)
 	if err != nil {
 		return reply, err
@@ -89,11 +93,16 @@ func (h *titleHandler) detail(ctx context.Context, id string, stale bool, down m
 		marks[track.Rendition] = bytes.Repeat([]byte{'0'}, reply.Segments)
 	}
 	up, short := h.Coordinator.View().Up, 0
+	ladders := h.newPreparedTally(&title.Plan)
 	reply.OutOfReach = map[string][]uint32{}
 	err = h.eachRecord(title, func(key media.Key, record ledger.Record) {
-		marks[key.Rendition][key.Index] = '1'
-		reply.SavedSegments++
-		reply.SavedBytes += int64(record.Size)
+		if key.Rendition.IsPrepared() {
+			ladders.add(key, record, up)
+		} else {
+			marks[key.Rendition][key.Index] = '1'
+			reply.SavedSegments++
+			reply.SavedBytes += int64(record.Size)
+		}
 		if !record.Facts.Archived && !slices.ContainsFunc(record.Holders, func(id member.ID) bool { return !down.Has(id) }) {
 			reply.OutOfReach[key.Rendition.String()] = append(reply.OutOfReach[key.Rendition.String()], key.Index)
 		}
@@ -101,16 +110,34 @@ func (h *titleHandler) detail(ctx context.Context, id string, stale bool, down m
 			short++
 		}
 	})
-	reply.Saved = map[string]string{}
+	reply.Saved, reply.Prepared = map[string]string{}, ladders.list()
 	for rendition, line := range marks {
 		if !title.Plan.Track(rendition).Standby { // a title is wholly warm without those
 			reply.Saved[rendition.String()] = string(line)
 		}
 	}
 	if !stale {
-		reply.Health = h.health(ctx, title, reply.Saved, short)
+		reply.Health = h.health(ctx, title, short, reply.Prepared)
 	}
 	return reply, err
+}
+
+func describeSource(reply *api.Title, title *media.Title) {
+	if title.Plan.Source == nil {
+		return
+	}
+	reply.Source, reply.SourceDigested = source.Redact(title.Plan.Source.Location), title.Plan.Source.Digest != nil
+	for _, at := range title.Plan.Source.Locations() {
+		reply.Locations = append(reply.Locations, source.Redact(at.Location))
+	}
+	options := recipe.OptionsOf(&title.Plan)
+	reply.Layout, reply.Profile = options.Layout, options.Profile.Name
+	prepared := options.Preparation
+	reply.Start, reply.End, reply.Loudness = ifSet(prepared.Start.Seconds()), ifSet(prepared.End.Seconds()), ifSet(prepared.Loudness)
+	for _, cue := range prepared.Cues.List() {
+		reply.Cues = append(reply.Cues, cue.Seconds())
+	}
+	reply.TracksRemoved = revise.RemovedKinds(title) != 0
 }
 
 func ifSet(value float64) *float64 {
@@ -146,14 +173,16 @@ func (h *titleHandler) eachRecord(title *media.Title, visit func(media.Key, ledg
 	return nil
 }
 
-func (h *titleHandler) health(ctx context.Context, title *media.Title, saved map[string]string, short int) *api.Health {
-	if _, err := h.vault.Unwrap(title.Protection); title.Protection != "" && err != nil {
-		return &api.Health{State: api.Broken, Reason: err.Error()}
+// health also notes the failures of the title's prepared ladders in those.
+func (h *titleHandler) health(ctx context.Context, title *media.Title, short int, ladders []api.PreparedLadder) *api.Health {
+	if broken := h.unreadableKeys(title); broken != nil {
+		return broken
 	}
 	overview, err := h.overview(ctx)
 	if err != nil {
 		return &api.Health{State: api.HealthUnknown, Reason: err.Error()}
 	}
+	noteFailures(ladders, title, overview.Failures)
 	troubles := h.troubles(overview)
 	var flaws []string
 	var passing *api.Health
@@ -168,8 +197,8 @@ func (h *titleHandler) health(ctx context.Context, title *media.Title, saved map
 			flaws = append(flaws, flaw)
 		}
 	}
-	if build := missingBuild(&title.Plan, saved, overview.Builds); build != "" {
-		return &api.Health{State: api.Broken, Reason: fmt.Sprintf("no node that is up has the encoder %q", build)}
+	if broken := h.missingEncoder(title, overview.Builds); broken != nil {
+		return broken
 	}
 	if passing != nil {
 		return passing
@@ -180,19 +209,36 @@ func (h *titleHandler) health(ctx context.Context, title *media.Title, saved map
 	return &api.Health{State: api.Healthy, Reason: strings.Join(flaws, "; ")}
 }
 
-// missingBuild names an encoder that a plan's unsaved segments need, if it is known that no live node has it.
-// The saved segments are marked as in api.Title.
-func missingBuild(plan *media.Plan, saved map[string]string, live []string) string {
-	if len(live) == 0 {
-		return ""
+func (h *titleHandler) unreadableKeys(title *media.Title) *api.Health {
+	if title.Protection == "" {
+		return nil
 	}
-	for _, track := range plan.Tracks() {
-		isUnfinished := strings.Contains(saved[track.Rendition.String()], "0")
-		if build := plan.BuildOf(&track); isUnfinished && !slices.Contains(live, build) {
-			return build
+	if _, err := h.vault.Unwrap(title.Protection); err != nil {
+		return &api.Health{State: api.Broken, Reason: err.Error()}
+	}
+	return nil
+}
+
+// missingEncoder is the health of a title whose unsaved segments need a build that no live node is known to have.
+func (h *titleHandler) missingEncoder(title *media.Title, live []string) *api.Health {
+	if len(live) == 0 {
+		return nil
+	}
+	for _, track := range title.Plan.Tracks() {
+		build := title.Plan.BuildOf(&track)
+		if track.Standby || slices.Contains(live, build) {
+			continue
+		}
+		saved, err := h.Ledger.Saved(media.Key{Title: title.NameOf(&track), Rendition: track.Rendition}, title.Plan.Segments())
+		if err != nil {
+			return &api.Health{State: api.HealthUnknown, Reason: err.Error()}
+		}
+		if slices.Contains(saved, false) {
+			const advice = `start a node with it, or import the title with "--replace --reencode"`
+			return &api.Health{State: api.Broken, Reason: fmt.Sprintf("no node that is up has the encoder %q: %s", build, advice)}
 		}
 	}
-	return ""
+	return nil
 }
 
 func (h *titleHandler) overview(ctx context.Context) (wire.Overview, error) {
@@ -210,6 +256,9 @@ func (h *titleHandler) overview(ctx context.Context) (wire.Overview, error) {
 func (h *titleHandler) troubles(overview wire.Overview) map[media.TitleID]api.Health {
 	troubles := map[media.TitleID]api.Health{}
 	for _, f := range slices.Backward(overview.Failures) {
+		if f.Key.Rendition.IsPrepared() { // its title plays without it
+			continue
+		}
 		if !f.MayPass {
 			troubles[f.Key.Title] = api.Health{State: api.Broken, Reason: f.Reason}
 		} else if troubles[f.Key.Title].State != api.Broken {
@@ -231,19 +280,29 @@ func (h *titleHandler) brokenTitles(ctx context.Context) (api.TitlePage, error) 
 	}
 	troubles := h.troubles(overview)
 	listed := map[media.TitleID]bool{}
+	add := func(title *media.Title, health *api.Health) {
+		if health != nil && !listed[title.ID] {
+			listed[title.ID] = true
+			described := describe(title)
+			described.Health = health
+			page.Titles = append(page.Titles, described)
+		}
+	}
 	for _, name := range slices.Sorted(maps.Keys(troubles)) {
 		title, exists, err := h.Ledger.RevisionWith(name)
 		if err != nil {
 			return page, err
 		}
-		if exists && !listed[title.ID] {
-			listed[title.ID] = true
-			described := describe(title)
-			described.Health = new(troubles[name])
-			page.Titles = append(page.Titles, described)
+		if exists {
+			add(title, new(troubles[name]))
 		}
 	}
-	return page, nil
+	// Nothing reports these faults until a viewer meets them, so look at every title.
+	err = h.Ledger.EachTitle(func(title *media.Title) bool {
+		add(title, cmp.Or(h.unreadableKeys(title), h.missingEncoder(title, overview.Builds)))
+		return ctx.Err() == nil
+	})
+	return page, cmp.Or(err, ctx.Err())
 }
 
 // describeKeys gives what is public about a title's keys. It gives nothing if they can't be read.
@@ -253,7 +312,7 @@ func (h *titleHandler) describeKeys(title *media.Title) (described []api.KeyInUs
 		return nil
 	}
 	for _, set := range keys.Sets {
-		for _, class := range drm.Classes {
+		for _, class := range set.Classes() {
 			key := set.Keys[class]
 			inUse := api.KeyInUse{Scheme: string(set.Scheme), Tracks: string(class), KID: hex.EncodeToString(key.Content.ID[:])}
 			if set.Scheme == cenc.CBCS {

@@ -12,13 +12,14 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
+	"github.com/wick-cluster/wick/internal/recovery/merger"
 )
 
 func TestATakedownThatOnlyOneDiskHasActsButFails(t *testing.T) {
 	f := newFollower(t)
 	f.mustImport(t, oneFilm)
 	var mended atomic.Bool
-	f.handler.merger.callPeer = func(_ context.Context, to member.ID, _ string, _, _ any) error {
+	f.handler.merger.CallPeer = func(_ context.Context, to member.ID, _ string, _, _ any) error {
 		if to == 3 && mended.Load() {
 			return nil
 		}
@@ -36,7 +37,7 @@ func TestATakedownThatOnlyOneDiskHasActsButFails(t *testing.T) {
 
 func TestARotationThatOnlyOneDiskHasStillGivesTheNewToken(t *testing.T) {
 	f := newFollower(t)
-	f.handler.merger.callPeer = func(context.Context, member.ID, string, any, any) error { return errors.New("no space left") }
+	f.handler.merger.CallPeer = func(context.Context, member.ID, string, any, any) error { return errors.New("no space left") }
 	reply := f.serve(t.Context(), "POST /token/rotate", strings.NewReader(`{"grace": 0}`))
 	require.Contains(t, reply.Body.String(), `"token":`)
 	require.Regexp(t, `"unsettled":".*1 of the 2 disks`, reply.Body.String())
@@ -45,8 +46,8 @@ func TestARotationThatOnlyOneDiskHasStillGivesTheNewToken(t *testing.T) {
 func TestARecoveryWithNoBackupEndsThoughNoDiskHasRoom(t *testing.T) {
 	f := newFollower(t)
 	f.change(func() { f.history = member.NewHistory(true) })
-	f.handler.merger.callPeer = func(_ context.Context, _ member.ID, path string, _, _ any) error {
-		if path == writeDiskPath {
+	f.handler.merger.CallPeer = func(_ context.Context, _ member.ID, path string, _, _ any) error {
+		if path == merger.WriteDiskPath {
 			return errors.New("no space left")
 		}
 		return nil

@@ -12,7 +12,7 @@ import (
 	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/media"
-	"github.com/wick-cluster/wick/internal/operate/admin/backup"
+	"github.com/wick-cluster/wick/internal/recovery/backup"
 )
 
 // lostFolder is an archive with one segment, which no ledger or backup records.
@@ -48,7 +48,7 @@ func TestARecoveredClusterServesOnlyOnceItHasSearchedItsArchive(t *testing.T) {
 			_, err := f.holder().Restore(t.Context(), file)
 			require.NoError(t, err)
 		} else {
-			recovery := recoveryHandler{decider: f.handler.merger.decider, merger: f.handler.merger}
+			recovery := recoveryHandler{decider: f.handler.decider}
 			_, err := recovery.reopen(httptest.NewRequest(http.MethodPost, "/", nil))
 			require.NoError(t, err)
 		}

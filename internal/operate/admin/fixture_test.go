@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -22,15 +23,17 @@ import (
 	"github.com/wick-cluster/wick/internal/dispatch/wire"
 	"github.com/wick-cluster/wick/internal/encode"
 	"github.com/wick-cluster/wick/internal/encode/recipe"
-	"github.com/wick-cluster/wick/internal/encode/source"
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/ledger/commit"
 	"github.com/wick-cluster/wick/internal/media"
 	"github.com/wick-cluster/wick/internal/operate/api"
 	"github.com/wick-cluster/wick/internal/operate/clusterfile"
+	"github.com/wick-cluster/wick/internal/recovery/decisions"
+	"github.com/wick-cluster/wick/internal/recovery/decisions/decisionstest"
+	"github.com/wick-cluster/wick/internal/recovery/merger"
+	"github.com/wick-cluster/wick/internal/settings"
+	"github.com/wick-cluster/wick/internal/source"
 	"github.com/wick-cluster/wick/internal/storage/archive"
-	"github.com/wick-cluster/wick/internal/storage/decisions"
-	"github.com/wick-cluster/wick/internal/storage/decisions/decisionstest"
 )
 
 var errCutOff = errors.New("cut off")
@@ -52,7 +55,6 @@ type follower struct {
 	secondTerm      member.LogIndex // where that begins, unless this is zero
 	cutOff          bool
 	inDoubt         bool
-	lacking         []member.ID
 	history         member.History
 	fingerprint     string
 	build           string
@@ -77,25 +79,28 @@ func newFollowerFrom(t *testing.T, first []byte) *follower {
 		leader: ledger.OpenMemory(), local: ledger.OpenMemory(), fingerprint: "first", build: "real/1",
 		history: 1, peers: peertest.New(t, 3), scratch: filepath.Join(t.TempDir(), "scratch"),
 	}
+	flags := settings.Flags{}
+	require.NoError(t, flags.Add(settings.SourcePrefix, "/library", "https://masters.example", "s3://masters/new/"))
 	f.handler = New(Config{
 		Self: 2, Cluster: f.file, Ledger: f.local, Consensus: f, ReadLease: f, MayAnswer: f.mayAnswer, Commit: f, Coordinator: f, Sources: f, ProbeTracks: f.probeTracks, Net: f.peers.Net(2), Life: t.Context(),
 		List: func(context.Context, string) ([]string, error) {
 			return []string{"s3://masters/new/A Film.mp4", "s3://masters/new/a.srt"}, nil
 		},
-		SourcePrefixes: source.Prefixes{"/library", "https://masters.example", "s3://masters/new/"},
-		Archive:        archive.New(archive.Config{Net: peertest.New(t, 1).Net(1)}),
-		Decisions:      decisions.Open(new(decisionstest.Store), 1),
-		Process:        func() api.Process { return api.Process{} },
-		Remains:        func() api.Remains { return api.Remains{Fork: math.MaxUint64} }, // no decision follows a recovery
-		Suspects:       func() []media.TitleID { return nil },
-		DiskStalled:    func() bool { return false },
-		DiskFull:       func() bool { return false },
-		DiskHangs:      func() bool { return false },
-		Scratch:        f.scratch,
-		Log:            slog.New(slog.DiscardHandler),
+		Settings:    settings.Node{Self: 2, Flags: flags, Ledger: f.local, Members: f.Members}.Follow(),
+		Archive:     archive.New(archive.Config{Net: peertest.New(t, 1).Net(1)}),
+		Decisions:   decisions.Open(new(decisionstest.Store), 1),
+		Process:     func() api.Process { return api.Process{} },
+		Remains:     func() api.Remains { return api.Remains{Fork: math.MaxUint64} }, // no decision follows a recovery
+		FileOnDisk:  func() FileTrust { return FileTrust{Own: f.peers.Net(2).Authority()} },
+		Suspects:    func() []media.TitleID { return nil },
+		DiskStalled: func() bool { return false },
+		DiskFull:    func() bool { return false },
+		DiskHangs:   func() bool { return false },
+		Scratch:     f.scratch,
+		Log:         slog.New(slog.DiscardHandler),
 	})
-	f.handler.merger.callPeer = func(ctx context.Context, to member.ID, path string, request, reply any) error {
-		if path == writeDiskPath { // every takedown asks, and no connection may belong to a test's bubble
+	f.handler.merger.CallPeer = func(ctx context.Context, to member.ID, path string, request, reply any) error {
+		if path == merger.WriteDiskPath { // every takedown asks, and no connection may belong to a test's bubble
 			return nil
 		}
 		return f.handler.Net.Call(ctx, to, path, request, reply)
@@ -175,10 +180,9 @@ func (*follower) Left() time.Duration { return time.Second }
 
 func (*follower) AwaitLongerLeases(context.Context) {}
 
-func (f *follower) AwaitTakedown(context.Context) (ids []member.ID, _ error) {
+func (f *follower) AwaitTakedown(context.Context) error {
 	f.takedowns.Add(1)
-	f.change(func() { ids = f.lacking })
-	return ids, nil
+	return nil
 }
 
 func (*follower) Leader() (member.ID, member.Epoch) { return 1, 7 }
@@ -222,11 +226,7 @@ func (f *follower) ProbeWith(ctx context.Context, location string, options recip
 	defer f.mu.Unlock()
 	f.probes++
 	plan := media.StandInPlan(time.Minute, media.StandIn{})
-	plan.Build, plan.StandIn, plan.Source = f.build, nil, &media.Source{Location: location, Fingerprint: f.fingerprint}
-	plan.Source.Digest, _ = os.ReadFile(location) // nil for the many files that tests only name
-	if strings.HasPrefix(location, "s3://") {     // a listing would pass over a film that is known
-		plan.Source.Fingerprint += "," + location
-	}
+	plan.Build, plan.StandIn, plan.Source = f.build, nil, f.sourceAt(location)
 	made := recipe.Recipe{Version: recipe.Version, Options: options}
 	ladder, err := options.Profile.Ladder()
 	if err != nil {
@@ -243,6 +243,19 @@ func (f *follower) ProbeWith(ctx context.Context, location string, options recip
 	}
 	plan.Source.Recipe, err = made.Encode()
 	return plan, []string{"Stream 3 is left out."}, err
+}
+
+// sourceAt gives files of different names different content, unless they do exist.
+func (f *follower) sourceAt(location string) *media.Source {
+	content, _ := os.ReadFile(location) // nil for the many files that tests only name
+	name := cmp.Or(string(content), filepath.Base(source.Redact(location)))
+	return &media.Source{Location: location, Fingerprint: f.fingerprint + "," + name, Digest: content}
+}
+
+func (f *follower) Identify(ctx context.Context, location string) (media.FileID, error) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return media.FileID{Samples: f.sourceAt(location).FileID().Samples}, f.Glance(ctx, location, nil)
 }
 
 // probeTracks takes any .srt for subtitles whose content is its base name.
@@ -308,4 +321,9 @@ func requireRefusal(t *testing.T, err error, status int, text string) {
 	t.Helper()
 	require.True(t, api.HasStatus(err, status), "want status %d, got %#v", status, err)
 	require.ErrorContains(t, err, text)
+}
+
+// useDisk gives the node another file of decisions.
+func (f *follower) useDisk(file *decisions.File) {
+	f.handler.Decisions, f.handler.merger.Decisions = file, file
 }

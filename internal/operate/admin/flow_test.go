@@ -17,15 +17,15 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/wick-cluster/wick/internal/catalog"
 	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/encode"
 	"github.com/wick-cluster/wick/internal/encode/child"
-	"github.com/wick-cluster/wick/internal/encode/source"
 	"github.com/wick-cluster/wick/internal/encode/task"
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/media"
 	"github.com/wick-cluster/wick/internal/operate/api"
-	"github.com/wick-cluster/wick/internal/operate/catalog"
+	"github.com/wick-cluster/wick/internal/source"
 )
 
 // reading holds up the probe of each file whose name begins with "slow", until the test ends it.
@@ -297,10 +297,7 @@ func TestASourceThatNeverFitsInMemoryIsSkipped(t *testing.T) {
 }
 
 func TestAFileInAnotherLibraryTakesNoTitlesIDByItsPath(t *testing.T) {
-	for name, c := range map[string]struct {
-		moved bool
-		added int
-	}{"another library": {false, 1}, "the same one, moved": {true, 0}} {
+	for _, firstIsGone := range []bool{false, true} {
 		f, first, second := newFollower(t), t.TempDir(), t.TempDir()
 		importFolder := func(root string) api.ImportResult {
 			listing, err := catalog.FromFolder(root)
@@ -310,9 +307,10 @@ func TestAFileInAnotherLibraryTakesNoTitlesIDByItsPath(t *testing.T) {
 		changeFolder(t, first, "+film.mp4")
 		importFolder(first)
 		changeFolder(t, second, "+other.mp4 film.mp4>other.mp4")
-		if c.moved {
+		if firstIsGone {
 			require.NoError(t, os.Remove(filepath.Join(first, "film.mp4")))
 		}
-		assert.Equal(t, c.added, importFolder(second).Added, name)
+		assert.Equal(t, 1, importFolder(second).Added)
+		assert.Equal(t, filepath.Join(first, "film.mp4"), f.mustTitle(t, "film").Source)
 	}
 }

@@ -98,7 +98,7 @@ func TestTheFolderOfAGivenUpNodeIsLostThoughTheLedgerNeverKnewTheNode(t *testing
 	newest := api.Member{ID: member.ID(len(f.Members()) + 1).String(), Host: "h", URL: "http://127.0.0.1:1", PeerAddr: "127.0.0.1:2"}
 	revokeOthers := func() {
 		r := httptest.NewRequestWithContext(t.Context(), http.MethodPost, "/", nil)
-		_, err := f.handler.recovery.revokeOthers(r, newest)
+		_, err := f.handler.recovery.revokeOthers(r, api.OthersRequest{Member: newest})
 		require.NoError(t, err)
 	}
 	revokeOthers()

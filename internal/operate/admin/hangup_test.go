@@ -12,7 +12,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
-	"github.com/wick-cluster/wick/internal/known"
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/operate/api"
 )
@@ -25,7 +24,7 @@ type lateResult struct {
 
 func (l *lateResult) Commit(ctx context.Context, cmd ledger.Command) (*ledger.Result, error) {
 	result, err := l.Committer.Commit(ctx, cmd)
-	if meanwhile := l.meanwhile; meanwhile != nil {
+	if meanwhile := l.meanwhile; meanwhile != nil && !entersAnAttempt(cmd) {
 		l.meanwhile = nil
 		meanwhile()
 	}
@@ -63,11 +62,15 @@ func TestARepeatGetsTheAnswerThatItsClientDidNotWaitFor(t *testing.T) {
 	}
 }
 
+// loseSightOfAttempts has a repeat take the attempts that run now for those of a node that is dead or cut off.
+func (f *follower) loseSightOfAttempts() { f.handler.attempts.Clear() }
+
 // repeatMeanwhile gives the status of a repeat that follows another request, before the first attempt has its answer.
 func repeatMeanwhile(t *testing.T, f *follower, route, body, another string) (status int) {
 	headers := []string{api.IdempotencyHeader, "one", api.PlaceHeader, f.place(t)}
 	f.handler.Commit = &lateResult{f, func() {
 		require.Equal(t, http.StatusOK, f.sendAt(t, f.place(t), another, "").Code)
+		f.loseSightOfAttempts()
 		status = f.sendWith(t, route, body, headers...).Code
 	}}
 	f.sendWith(t, route, body, headers...)
@@ -96,9 +99,7 @@ func TestBothAttemptsAtAnImportSucceedAndUndoNoLaterChange(t *testing.T) {
 		laters := []request{
 			{"PATCH /titles/film", `{"name": "Later", "available_until": "2098-01-01"}`},
 			{"PUT /titles/film", `{"source": "/library/another.mp4", "replace": true}`},
-		}
-		if strings.HasPrefix(first.route, "POST") { // a PUT answers with its title
-			laters = append(laters, request{"DELETE /titles/film", ""})
+			{"DELETE /titles/film", ""},
 		}
 		for _, later := range laters {
 			for _, isPlaced := range []bool{true, false} {
@@ -111,6 +112,7 @@ func TestBothAttemptsAtAnImportSucceedAndUndoNoLaterChange(t *testing.T) {
 				f.handler.Commit = &lateEdit{lateResult{f, func() {
 					require.Equal(t, http.StatusOK, f.sendAt(t, f.place(t), later.route, later.body).Code)
 					version = f.leader.CatalogVersion()
+					f.loseSightOfAttempts()
 					repeat = f.sendWith(t, first.route, first.body, headers...)
 				}}}
 				answer := f.sendWith(t, first.route, first.body, headers...)
@@ -140,7 +142,10 @@ func TestTheRepeatOfAnImportNamesWhatTheFirstAttemptLost(t *testing.T) {
 	headers := []string{api.IdempotencyHeader, "one", api.PlaceHeader, f.place(t)}
 	f.mustSend(t, "PATCH /titles/film", `{"name": "Later"}`)
 	var repeat *httptest.ResponseRecorder
-	f.handler.Commit = &lateResult{f, func() { repeat = f.sendWith(t, "POST /catalog", csv, headers...) }}
+	f.handler.Commit = &lateResult{f, func() {
+		f.loseSightOfAttempts()
+		repeat = f.sendWith(t, "POST /catalog", csv, headers...)
+	}}
 	require.Equal(t, http.StatusPreconditionFailed, f.sendWith(t, "POST /catalog", csv, headers...).Code)
 	require.Equal(t, http.StatusPreconditionFailed, repeat.Code)
 }
@@ -155,7 +160,51 @@ func TestAKeyExcusesNoRowThatNeverWentIn(t *testing.T) {
 
 func TestTheRepeatOfAPutThatIsUnderWayIgnoresADeletion(t *testing.T) {
 	status := repeatMeanwhile(t, newFollower(t), "PUT /titles/film", `{"duration": 10}`, "DELETE /titles/film")
-	known.Bug(t, `actual\s*: 404`, func(t require.TestingT) { require.Equal(t, http.StatusCreated, status) })
+	require.Equal(t, http.StatusOK, status)
+}
+
+func TestARepeatWaitsForTheAnswerOfItsFirstAttempt(t *testing.T) {
+	for _, change := range []struct {
+		route, body, deletion string
+		status                int
+	}{
+		{"PUT /titles/new", `{"duration": 10}`, "DELETE /titles/new", http.StatusCreated},
+		{"PATCH /titles/film", `{"name": "New"}`, "DELETE /titles/film", http.StatusOK},
+		{"PATCH /titles/film", `{"duration": 20, "replace": true}`, "DELETE /titles/film", http.StatusOK},
+		{"POST /catalog", "id,duration\nnew,10\n", "DELETE /titles/new", http.StatusOK},
+	} {
+		f := newFollower(t)
+		f.mustImport(t, "id,duration\nfilm,10\n")
+		headers := []string{api.IdempotencyHeader, "one", api.PlaceHeader, f.place(t)}
+		f.handler.Commit = &lateResult{f, func() {
+			require.Equal(t, http.StatusOK, f.sendAt(t, f.place(t), change.deletion, "").Code)
+			early := f.sendWith(t, change.route, change.body, headers...)
+			require.Equal(t, []any{http.StatusServiceUnavailable, "1"}, []any{early.Code, early.Header().Get("Retry-After")}, change)
+		}}
+		first, repeat := f.sendWith(t, change.route, change.body, headers...), f.sendWith(t, change.route, change.body, headers...)
+		require.Equal(t, []int{change.status, change.status}, []int{first.Code, repeat.Code}, change)
+		require.Equal(t, first.Body.String(), repeat.Body.String())
+	}
+}
+
+func TestOfTwoAttemptsThatBeginTogetherOnlyOneRuns(t *testing.T) {
+	const route, csv = "POST /catalog?base=/library", "id,source\nfilm,film.mp4\n"
+	f := newFollower(t)
+	headers := []string{api.IdempotencyHeader, "one", api.PlaceHeader, f.place(t)}
+	var second *httptest.ResponseRecorder
+	f.onProbe.Store(new(func() { second = f.sendWith(t, route, csv, headers...) }))
+	first := f.sendWith(t, route, csv, headers...)
+	require.Contains(t, second.Body.String(), `"added":1`)
+	require.Equal(t, second.Body.String(), first.Body.String())
+}
+
+func TestANodeTellsItsPeersWhichAttemptsItRuns(t *testing.T) {
+	f := newFollower(t)
+	peer := &Handler{decider: &decider{guard: &guard{view: &view{&Config{Self: 1, Net: f.peers.Net(1)}}}}}
+	f.handler.attempts.Store("n2-A", true)
+	require.True(t, peer.isRunning(t.Context(), "n2-A"))
+	require.False(t, peer.isRunning(t.Context(), "n2-B"), "one from before a restart")
+	require.False(t, peer.isRunning(t.Context(), "n9-A"), "one of a node that is gone")
 }
 
 func TestTheRepeatOfAnImportInSeveralGroupsIgnoresALaterChange(t *testing.T) {
@@ -176,8 +225,9 @@ func TestTheRepeatOfAnImportInSeveralGroupsIgnoresALaterChange(t *testing.T) {
 	}
 	f.handler.Commit = commits
 	f.sendWith(t, route, csv, headers...)
+	require.Equal(t, http.StatusServiceUnavailable, repeat.Code)
+	require.Equal(t, http.StatusOK, f.sendWith(t, route, csv, headers...).Code)
 	require.Equal(t, "Later", f.mustTitle(t, "quick").Name)
-	known.Bug(t, `actual\s*: 412`, func(t require.TestingT) { require.Equal(t, http.StatusOK, repeat.Code) })
 }
 
 func TestAKeyedChangeIsNotWorkedOutAgainAfterAHangUp(t *testing.T) {

@@ -6,7 +6,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wick-cluster/wick/internal/dispatch/wire"
-	"github.com/wick-cluster/wick/internal/known"
 	"github.com/wick-cluster/wick/internal/media"
 	"github.com/wick-cluster/wick/internal/operate/api"
 )
@@ -27,8 +26,8 @@ func TestATitleWhoseEncoderNoNodeHasIsBroken(t *testing.T) {
 	}
 	require.Equal(t, api.Health{State: api.Healthy}, healthWith("real/1", "real/2"))
 	require.Equal(t, api.Health{State: api.Healthy}, healthWith(), "the coordinator can't tell")
-	require.Equal(t, api.Health{State: api.Broken, Reason: `no node that is up has the encoder "real/1"`}, healthWith("real/2"))
-	require.Equal(t, api.Health{State: api.Broken, Reason: `no node that is up has the encoder "real/2"`}, healthWith("real/1"))
+	require.Equal(t, api.Health{State: api.Broken, Reason: `no node that is up has the encoder "real/1": start a node with it, or import the title with "--replace --reencode"`}, healthWith("real/2"))
+	require.Equal(t, api.Health{State: api.Broken, Reason: `no node that is up has the encoder "real/2": start a node with it, or import the title with "--replace --reencode"`}, healthWith("real/1"))
 }
 
 func TestATitleThatIsWhollySavedNeedsNoEncoder(t *testing.T) {
@@ -49,5 +48,18 @@ func TestTheListOfBrokenTitlesHasThoseThatLackAnEncoder(t *testing.T) {
 	require.Equal(t, api.Broken, f.mustTitle(t, "film").Health.State)
 	reply := f.send(t, "GET /titles?health=broken", "")
 	require.Contains(t, reply.Body.String(), `"titles"`)
-	known.Bug(t, "does not contain", func(t require.TestingT) { require.Contains(t, reply.Body.String(), `"film"`) })
+	require.Contains(t, reply.Body.String(), `"film"`)
+	require.Contains(t, reply.Body.String(), "no node that is up has the encoder")
+}
+
+func TestAFailureOfOnlyTheSlowEncoderBreaksNoTitle(t *testing.T) {
+	f := newFollower(t)
+	f.mustImport(t, oneFilm)
+	failed := f.keyOf(t, media.Key{Title: "film"})
+	failed.Rendition = failed.Rendition.In(media.SlowH264)
+	f.change(func() { f.failures = []wire.FailedSegment{{Key: failed, Reason: "it gave up"}} })
+	film := f.mustTitle(t, "film")
+	require.Equal(t, api.Healthy, film.Health.State)
+	require.Equal(t, "it gave up", film.Prepared[0].Failure)
+	require.NotContains(t, f.send(t, "GET /titles?health=broken", "").Body.String(), "film")
 }

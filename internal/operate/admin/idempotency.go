@@ -65,6 +65,7 @@ type keyedRequest struct {
 	onAnswer func(own bool)
 
 	hasSent atomic.Bool // a command
+	attempt *attempt    // nil unless it runsAlone
 
 	mu sync.Mutex
 	// applied counts the request's commands so far, by their subject.
@@ -131,7 +132,7 @@ type keptAnswer struct {
 // serveOnce serves a request, or repeats the answer to an earlier one with its Idempotency-Key. The node must be current.
 func (h *Handler) serveOnce(w http.ResponseWriter, r *http.Request) {
 	key := r.Header.Get(api.IdempotencyHeader)
-	if key == "" || h.changesNothing(r) || !h.Ledger.Has(member.Version5) {
+	if key == "" || h.changesNothing(r) {
 		h.mux.ServeHTTP(w, r)
 		return
 	}
@@ -141,6 +142,16 @@ func (h *Handler) serveOnce(w http.ResponseWriter, r *http.Request) {
 	}
 	k := attachKey(r, key)
 	first, found := h.findAnswer(k)
+	if !found && runsAlone(h.operationOf(r)) {
+		end, err := h.beginAttempt(r.Context(), k)
+		if err != nil {
+			k.sum(r) // or the caller may see a broken connection, and not why
+			h.refuse(w, r, err)
+			return
+		}
+		defer end()
+		first, found = h.findAnswer(k)
+	}
 	if found {
 		h.repeatAnswer(w, r, k, first)
 		return

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"bytes"
 	"context"
 	"encoding/binary"
 	"io"
@@ -65,7 +66,13 @@ func TestARepeatGetsTheFirstAnswer(t *testing.T) {
 }
 
 // keepsAnAnswer is false for the place of an import, which is kept in the same way.
-func keepsAnAnswer(cmd ledger.Command) bool { return len(cmd.Answer) > binary.MaxVarintLen64 }
+func keepsAnAnswer(cmd ledger.Command) bool {
+	return len(cmd.Answer) > binary.MaxVarintLen64 && !entersAnAttempt(cmd)
+}
+
+func entersAnAttempt(cmd ledger.Command) bool {
+	return bytes.HasPrefix(cmd.Answer, []byte("n2-")) && len(cmd.Answer) == 29
+}
 
 // diesBeforeItAnswers commits all but answers.
 type diesBeforeItAnswers struct{ Committer }
@@ -196,7 +203,9 @@ func TestARepeatedImportThatCommitsItsRowsInOtherGroupsUndoesNothing(t *testing.
 		const route, csv = "POST /catalog?base=/library", "id,source,name\nfilm,film.mp4,First\nlong,long.mp4,\n"
 		require.Equal(t, http.StatusOK, f.sendWith(t, route, csv, api.IdempotencyHeader, "one").Code)
 		f.mustSend(t, "PATCH /titles/film", `{"name": "Later"}`)
-		require.Equal(t, http.StatusOK, f.sendWith(t, route, csv, api.IdempotencyHeader, "one").Code)
+		repeat := f.sendWith(t, route, csv, api.IdempotencyHeader, "one") // whose answer is new, since the first was lost
+		require.Equal(t, http.StatusPreconditionFailed, repeat.Code)
+		require.Contains(t, repeat.Body.String(), `"titles":["film"]`)
 	})
 	require.Equal(t, "Later", f.mustTitle(t, "film").Name)
 }

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"context"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -13,13 +14,29 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/wick-cluster/wick/internal/encode/source"
+	"github.com/wick-cluster/wick/internal/encode"
 	"github.com/wick-cluster/wick/internal/known"
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/ledger/merge"
 	"github.com/wick-cluster/wick/internal/media"
+	"github.com/wick-cluster/wick/internal/need"
 	"github.com/wick-cluster/wick/internal/operate/api"
+	"github.com/wick-cluster/wick/internal/source"
 )
+
+// copyRow gives a second title to the film of another.
+func copyRow(id, location, of string) string {
+	return "id,source,copy_of\n" + id + "," + location + "," + of + "\n"
+}
+
+// mustAsk imports what wick must ask about, and gives the code with which to answer.
+func (s *shelf) mustAsk(how api.Catalog, text, title string) (code string) {
+	s.t.Helper()
+	_, err := s.try(how, text)
+	requireRefusal(s.t, err, http.StatusConflict, title)
+	require.Regexp(s.t, confirmCode, err.Error())
+	return confirmCode.FindStringSubmatch(err.Error())[1]
+}
 
 func sourceRow(id, location string) string { return "id,source\n" + id + "," + location + "\n" }
 
@@ -41,6 +58,7 @@ type delivery struct {
 	removed          []string          // languages
 	restriction      string
 	isStaged         bool
+	lostAMaster      bool // an earlier one was erased
 }
 
 func (d *delivery) master() string { return d.folder + d.name + ".mp4" }
@@ -74,7 +92,15 @@ func (l *librarian) deliver() {
 		d.id = "cms-" + l.word()
 		l.must(api.Catalog{}, sourceRow(d.id, d.master()))
 	}
-	l.must(api.Catalog{SkipBad: true}, l.scan(l.root+"films/"))
+	result := l.must(api.Catalog{SkipBad: true}, l.scan(l.root+"films/"))
+	if asked := confirmCode.FindStringSubmatch(fmt.Sprint(result)); asked != nil {
+		isMissed := func(d *delivery) bool {
+			isRestricted := d.restriction != "" || d.isStaged || len(d.removed) > 0
+			return isRestricted && d.lostAMaster
+		}
+		require.True(l.t, slices.ContainsFunc(l.films, isMissed), "asked for no reason: %v", result)
+		l.must(api.Catalog{SkipBad: true, Confirm: asked[1]}, l.scan(l.root+"films/"))
+	}
 }
 
 func (l *librarian) dubAt(d *delivery, language string) string {
@@ -130,7 +156,7 @@ var revisingSteps = map[string]func(*librarian, *delivery){
 	},
 	"move with a new master": func(l *librarian, d *delivery) {
 		old := l.copyAway(d)
-		d.content = l.word()
+		d.content, d.lostAMaster = l.word(), true
 		l.files[d.master()] = d.content
 		l.replace(d)
 		l.erase(old)
@@ -198,7 +224,8 @@ func (l *librarian) check() {
 		for _, revision := range title.Revisions {
 			for _, file := range revision.Plan.Sources() {
 				if slices.Contains(existing, string(file.Digest)) || revision == title.Live {
-					require.Equal(l.t, string(file.Digest), l.files[file.Location], "%s has %s", revision.ID, file.Location)
+					holdsIt := func(at media.Source) bool { return l.files[at.Location] == string(file.Digest) }
+					require.True(l.t, slices.ContainsFunc(file.Locations(), holdsIt), "%s has %s", revision.ID, file.Location)
 				}
 			}
 		}
@@ -219,6 +246,7 @@ func (l *librarian) check() {
 }
 
 func TestAFileKeepsItsIdentityThroughRandomChanges(t *testing.T) {
+	need.FullRun(t, "it is slow")
 	for seed := range uint64(60) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			l := &librarian{shelf: newShelf(t, map[string]string{}), Rand: rand.New(rand.NewPCG(seed, 0)), root: []string{"/library/", "s3://masters/"}[seed%2]}
@@ -281,13 +309,15 @@ func TestARestrictedFilmIsKnownAfterTheLedgerWasLost(t *testing.T) {
 		s := newShelf(t, map[string]string{"/library/b.mp4": "film"})
 		s.returnsWith(t, lost.takeNote(t))
 		assert.Zero(t, s.must(api.Catalog{}, s.scan("/library/")).Added, restriction)
-		assert.Equal(t, 1, s.must(api.Catalog{}, sourceRow("chosen", "/library/b.mp4")).Added, restriction)
+		_, err := s.try(api.Catalog{}, sourceRow("chosen", "/library/b.mp4"))
+		requireRefusal(t, err, http.StatusConflict, `"copy_of" with the value cms-1`)
+		assert.Equal(t, 1, s.must(api.Catalog{}, copyRow("chosen", "/library/b.mp4", "cms-1")).Added, restriction)
 	}
 }
 
 func TestCopiesThatWereDeletedTogetherComeBackTogether(t *testing.T) {
 	s := newShelf(t, map[string]string{"/library/a.mp4": "film", "/library/b.mp4": "film"})
-	s.must(api.Catalog{}, s.scan("/library/"))
+	s.must(api.Catalog{}, sourceRow("a", "/library/a.mp4")+"b,/library/b.mp4\n")
 	require.NoError(t, s.client.Delete(t.Context(), []string{"a", "b"}))
 	assert.Equal(t, 2, s.must(api.Catalog{Undelete: true}, s.scan("/library/")).Added)
 }
@@ -301,10 +331,12 @@ func TestAFilmThatAnEarlierReleaseDeletedStaysSoUnderANewName(t *testing.T) {
 	s := newShelf(t, map[string]string{"/library/b.mp4": "film", "/library/c.mp4": "other"})
 	_, err := s.Commit(t.Context(), ledger.Command{Merge: &merge.State{Titles: []merge.Title{{ID: "a", Tombstones: stones}}}})
 	require.NoError(t, err)
-	s.must(api.Catalog{}, s.scan("/library/"))
-	onAir := s.onAir()
-	require.Contains(t, onAir, "c")
-	known.Bug(t, `should not contain "b"`, func(t require.TestingT) { require.NotContains(t, onAir, "b") })
+	stale := s.mustAsk(api.Catalog{}, s.scan("/library/"), "have gone: a.")
+	require.Empty(t, s.onAir())
+	delete(s.files, "/library/b.mp4")
+	code := s.mustAsk(api.Catalog{Confirm: stale}, s.scan("/library/"), "have gone: a.")
+	s.must(api.Catalog{Confirm: code}, s.scan("/library/"))
+	require.Equal(t, map[string]string{"c": "other"}, s.onAir())
 }
 
 func TestAnEarlierMasterInTheFolderIsPassedOver(t *testing.T) {
@@ -317,7 +349,7 @@ func TestAnEarlierMasterInTheFolderIsPassedOver(t *testing.T) {
 			for _, how := range []api.Catalog{{}, {Replace: true}} {
 				_, err := s.try(how, s.scan("/library/"))
 				if how.Replace && corrected != "/library/a.mkv" { // the earlier master is listed under the title's id
-					requireRefusal(t, err, http.StatusConflict, `no "name"`)
+					requireRefusal(t, err, http.StatusConflict, `import the row "a,/library/a.mp4"`)
 				} else {
 					require.NoError(t, err)
 				}
@@ -333,7 +365,7 @@ func TestAListingThatRestrictsAnotherTitlesFileIsRefused(t *testing.T) {
 	s.must(api.Catalog{}, sourceRow("cms-1", "/library/a.mp4"))
 	_, err := s.try(api.Catalog{Protect: &firstKey}, s.scan("/library/"))
 	requireRefusal(t, err, http.StatusConflict, "cms-1")
-	_, err = s.try(api.Catalog{}, "id,name,source,available_from\na,a,/library/a.mp4,2999-01-01\n")
+	_, err = s.try(api.Catalog{}, "id,scanned_as,source,available_from\na,a,/library/a.mp4,2999-01-01\n")
 	requireRefusal(t, err, http.StatusConflict, "cms-1")
 }
 
@@ -342,7 +374,7 @@ func TestAStartMovesASourceOnlyIfThatIsGone(t *testing.T) {
 	start := func() api.ImportResult { return s.must(api.Catalog{Defaults: true}, sourceRow("a", "/old/a.mp4")) }
 	start()
 	s.must(api.Catalog{}, sourceRow("a", "/new/a.mp4"))
-	assert.Equal(t, []string{"a"}, start().DifferingIDs)
+	assert.Equal(t, api.ImportResult{Unchanged: 1}, start())
 	assert.Equal(t, "/new/a.mp4", s.mustTitle(t, "a").Source)
 	delete(s.files, "/new/a.mp4")
 	assert.Equal(t, 1, start().Updated)
@@ -379,7 +411,7 @@ func TestTheStatusNamesDoublesOfARestrictedTitle(t *testing.T) {
 			require.NoError(t, err)
 			return strings.Join(cluster.Attention, "\n")
 		}
-		s.must(api.Catalog{}, s.scan("/library/"))
+		s.must(api.Catalog{}, sourceRow("a", "/library/a.mp4")+"a-copy,/library/a copy.mp4\n") // as an earlier release listed them
 		s.must(api.Catalog{}, sourceRow("chosen", "/library/a.mp4"))
 		assert.NotContains(t, attention(), "a-copy")
 		restrict(s, "a", "/library/a.mp4")
@@ -391,13 +423,15 @@ func TestTheStatusNamesDoublesOfARestrictedTitle(t *testing.T) {
 	}
 }
 
-func TestIgnoredColumnsAreNamedBeforeAnyFileIsRead(t *testing.T) {
-	var reports []api.ImportProgress
-	_, err := newFollower(t).client.Import(t.Context(), api.Catalog{CSV: []byte("id,source,genre\na,/library/a.txt,\n")},
-		func(p api.ImportProgress) { reports = append(reports, p) })
-	requireRefusal(t, err, http.StatusBadRequest, "not media")
-	assert.Zero(t, reports[0].Probed)
-	assert.Contains(t, reports[0].IgnoredColumns, `"genre"`)
+func TestAnUnknownColumnRefusesAnImportUntilItIsNamed(t *testing.T) {
+	client := newFollower(t).client
+	file := api.Catalog{CSV: []byte("id,duration,status,notes\na,10,live,x\nb,10,draft,y\n"), SkipBad: true}
+	_, err := client.Import(t.Context(), file, nil)
+	requireRefusal(t, err, http.StatusBadRequest, "--ignore-column status --ignore-column notes")
+	file.IgnoreColumns = []string{"status=live", "notes"}
+	result, err := client.Import(t.Context(), file, nil)
+	require.NoError(t, err)
+	assert.Equal(t, []int{1, 1}, []int{result.Added, result.Skipped})
 }
 
 func TestATrackThatIsAddedDuringAnImportOvertakesOnlyAMove(t *testing.T) {
@@ -408,7 +442,8 @@ func TestATrackThatIsAddedDuringAnImportOvertakesOnlyAMove(t *testing.T) {
 			_, err := s.client.AddTrack(t.Context(), "a", api.NewTrack{Source: "/late.srt", TrackLabels: api.TrackLabels{Language: new("es")}})
 			assert.NoError(t, err)
 		}))
-		result := s.must(api.Catalog{}, sourceRow("a", location)+"b,/b.mp4\n")
+		result, err := s.try(api.Catalog{}, sourceRow("a", location)+"b,/b.mp4\n")
+		assert.Equal(t, overtaken != nil, err != nil, "%s: %v", location, err)
 		assert.Equal(t, overtaken, result.Overtaken, location)
 	}
 }
@@ -444,9 +479,12 @@ func TestAFilmThatAnEarlierReleaseDeletedStaysSoInARenamedFolder(t *testing.T) {
 	s := newShelf(t, map[string]string{"/library/films/The Harbour.mp4": "film", "/library/x/main.mp4": "x", "/library/y/main.mp4": "y", "/library/bour.mp4": "z"})
 	s.mergeBareDeletion("new-the-harbour")
 	s.mergeBareDeletion("old-main")
-	assert.Contains(t, fmt.Sprint(s.must(api.Catalog{}, s.scan("/library/")).Notes), "title new-the-harbour")
-	assert.Equal(t, map[string]string{"x-main": "x", "y-main": "y", "bour": "z"}, s.onAir())
+	s.mustAsk(api.Catalog{}, s.scan("/library/"), "new-the-harbour, old-main")
+	assert.Empty(t, s.onAir())
 	assert.Equal(t, 1, s.must(api.Catalog{}, sourceRow("chosen", "/library/films/The Harbour.mp4")).Added)
+	delete(s.files, "/library/films/The Harbour.mp4")
+	s.must(api.Catalog{Confirm: s.mustAsk(api.Catalog{}, s.scan("/library/"), "old-main")}, s.scan("/library/"))
+	assert.Equal(t, map[string]string{"chosen": "film", "x-main": "x", "y-main": "y", "bour": "z"}, s.onAir())
 }
 
 func TestAddingAFileThatTheImportTookMakesNoSecondTrack(t *testing.T) {
@@ -465,18 +503,155 @@ func TestAWithdrawalReachesACopyThatWasImportedWithIt(t *testing.T) {
 	s := newShelf(t, map[string]string{"/library/a.mp4": "film", "/library/b.mp4": "film"})
 	s.must(api.Catalog{}, s.scan("/library/"))
 	restrictions["withdrawn"](s, "a", "")
-	onAir := s.onAir()
-	known.Bug(t, `should not contain "b"`, func(t require.TestingT) { require.NotContains(t, onAir, "b") })
+	require.Empty(t, s.onAir())
+	require.Equal(t, []string{"/library/a.mp4", "/library/b.mp4"}, s.locationsOf("a"))
 }
 
 func TestARestrictedFilmStaysSoWhenItIsRenamedAndEdited(t *testing.T) {
-	s := newShelf(t, map[string]string{"/library/a.mp4": "film"})
-	s.must(api.Catalog{}, s.scan("/library/"))
+	for restriction, restrict := range restrictions {
+		s := newShelf(t, map[string]string{"/library/a.mp4": "film", "/library/open.mp4": "open"})
+		s.must(api.Catalog{}, s.scan("/library/"))
+		restrict(s, "a", "/library/a.mp4")
+		s.files = map[string]string{"/library/b.mp4": "film, with a tag", "/library/moved.mp4": "open"}
+		s.mustAsk(api.Catalog{}, s.scan("/library/"), `import the row "a,/library/b.mp4"`)
+		require.Equal(t, map[string]string{"open": "open"}, s.onAir(), restriction)
+		require.Equal(t, []string{"/library/moved.mp4"}, s.locationsOf("open"), "known files go on")
+
+		s.must(api.Catalog{Replace: true, Undelete: true}, sourceRow("a", "/library/b.mp4"))
+		s.files["/library/new.mp4"] = "new"
+		var answer api.Catalog
+		if restriction != "deleted" { // nothing says that the new master is the one that went
+			answer.Confirm = s.mustAsk(answer, s.scan("/library/"), "have gone: a")
+		}
+		require.Equal(t, 1, s.must(answer, s.scan("/library/")).Added, restriction)
+	}
+}
+
+func TestARestrictionReachesANewExportThatLiesBesideItsFilm(t *testing.T) {
+	for _, restrict := range restrictions {
+		s := newShelf(t, map[string]string{"/library/a.mp4": "film"})
+		s.must(api.Catalog{}, s.scan("/library/"))
+		restrict(s, "a", "/library/a.mp4")
+		s.files["/library/b.mp4"] = "film, exported again"
+		s.must(api.Catalog{SkipBad: true}, s.scan("/library/")) // a deleted title's own file is a bad row
+		onAir := s.onAir()
+		known.Limit(t, `was map\[b:film, exported again\]`, func(t require.TestingT) { require.Empty(t, onAir) })
+	}
+}
+
+func TestEachMissingFilmIsAskedAboutOnceAndTheAnswerOutlivesTheLedger(t *testing.T) {
+	for restriction, restrict := range restrictions {
+		s := newShelf(t, map[string]string{"/library/a.mp4": "film", "/incoming/b.mp4": "second"})
+		s.must(api.Catalog{}, s.scan("/library/"))
+		restrict(s, "a", "/library/a.mp4")
+		require.Equal(t, 1, s.must(api.Catalog{}, s.scan("/incoming/")).Added, "its file is still there")
+
+		s.files = map[string]string{"/library/c.mp4": "third"}
+		code := s.mustAsk(api.Catalog{DryRun: true}, s.scan("/library/"), "have gone: a.")
+		s.must(api.Catalog{Confirm: code, DryRun: true}, s.scan("/library/"))
+		require.Equal(t, code, s.mustAsk(api.Catalog{}, s.scan("/library/"), "have gone: a."))
+		require.Equal(t, 1, s.must(api.Catalog{Confirm: code}, s.scan("/library/")).Added, restriction)
+		s.files["/library/d.mp4"] = "fourth"
+		require.Equal(t, 1, s.must(api.Catalog{}, s.scan("/library/")).Added, restriction)
+
+		next := newShelf(t, map[string]string{"/library/e.mp4": "fifth"})
+		next.returnsWith(t, s.takeNote(t))
+		require.Equal(t, 1, next.must(api.Catalog{}, next.scan("/library/")).Added, restriction)
+	}
+}
+
+func TestAnEditInPlaceAirsNothingThoughASpareCopyIsLeft(t *testing.T) {
+	for restriction, restrict := range restrictions {
+		s := newShelf(t, map[string]string{"/first/a.mp4": "film", "/library/a.mp4": "film", "/library/spare.mp4": "film"})
+		s.must(api.Catalog{}, sourceRow("cms", "/first/a.mp4"))
+		restrict(s, "cms", "/first/a.mp4")
+		s.must(api.Catalog{}, s.scan("/library/"))
+		s.files["/library/a.mp4"] = "film, with a tag"
+		for range 2 { // the first drops that location
+			assert.Contains(t, fmt.Sprint(s.must(api.Catalog{}, s.scan("/library/")).Notes), "in the place of a file of title cms", restriction)
+			assert.Empty(t, s.onAir(), restriction)
+		}
+	}
+}
+
+// downShelf has one folder whose store does not answer.
+type downShelf struct {
+	*shelf
+	folder string
+}
+
+func (s *downShelf) Identify(ctx context.Context, location string) (media.FileID, error) {
+	if strings.HasPrefix(location, s.folder) {
+		return media.FileID{}, encode.ErrSourceUnavailable
+	}
+	return s.shelf.Identify(ctx, location)
+}
+
+func TestAFilmWhoseStoreIsDownIsAskedAboutAndNotSettled(t *testing.T) {
+	s := newShelf(t, map[string]string{"/far/a.mp4": "film", "/library/new.mp4": "new"})
+	s.must(api.Catalog{}, s.scan("/far/"))
 	restrictions["withdrawn"](s, "a", "")
+	s.handler.importing.importer.Sources = &downShelf{s, "/far/"}
+	s.must(api.Catalog{Confirm: s.mustAsk(api.Catalog{}, s.scan("/library/"), "have gone: a.")}, s.scan("/library/"))
+	s.handler.importing.importer.Sources = s
 	s.files = map[string]string{"/library/b.mp4": "film, with a tag"}
-	s.must(api.Catalog{}, s.scan("/library/"))
-	onAir := s.onAir()
-	known.Bug(t, `should not contain "b"`, func(t require.TestingT) { require.NotContains(t, onAir, "b") })
+	s.mustAsk(api.Catalog{}, s.scan("/library/"), "have gone: a.")
+}
+
+func TestADeletedTitlesPathOutlivesTheLedger(t *testing.T) {
+	lost := newShelf(t, map[string]string{"/library/a.mp4": "film", "/incoming/b.mp4": "new"})
+	lost.must(api.Catalog{}, lost.scan("/library/"))
+	restrictions["deleted"](lost, "a", "")
+	s := newShelf(t, lost.files)
+	s.returnsWith(t, lost.takeNote(t))
+	require.Equal(t, 1, s.must(api.Catalog{}, s.scan("/incoming/")).Added)
+}
+
+func TestNoAnswerSettlesAFilmThatWasEditedInItsPlace(t *testing.T) {
+	s := newShelf(t, map[string]string{"/library/a.mp4": "film"})
+	s.must(api.Catalog{}, sourceRow("cms", "/library/a.mp4"))
+	restrictions["withdrawn"](s, "cms", "")
+	s.files = map[string]string{"/library/a.mp4": "film, with a tag", "/library/new.mp4": "new"}
+	s.must(api.Catalog{Confirm: s.mustAsk(api.Catalog{}, s.scan("/library/"), "cms")}, s.scan("/library/"))
+	s.rename("/a.", "/b.")
+	s.mustAsk(api.Catalog{}, s.scan("/library/"), "cms")
+	require.Equal(t, map[string]string{"new": "new"}, s.onAir())
+}
+
+func TestOfEqualFilesTheOneWithAllTheirTracksAndDatesGetsTheTitle(t *testing.T) {
+	s := newShelf(t, map[string]string{"/library/a.mp4": "film", "/library/x/b.mp4": "film", "/library/x/b.de.srt": "words", "/library/y/c.mp4": "film", "/library/y/c.fr.wav": "dub"})
+	_, err := s.try(api.Catalog{}, s.scan("/library/"))
+	requireRefusal(t, err, http.StatusConflict, "with other subtitles, dubs or dates")
+	s.files["/library/y/c.de.srt"] = "words"
+	dated := "id,source,scanned_as,available_from\na,/library/a.mp4,a,2999-01-01\ny-c,/library/y/c.mp4,y-c,\n"
+	require.Zero(t, s.must(api.Catalog{SkipBad: true}, dated).Added)
+	require.Equal(t, 1, s.must(api.Catalog{}, s.scan("/library/")).Added)
+	require.ElementsMatch(t, []string{"/library/y/c.mp4", "/library/a.mp4", "/library/x/b.mp4"}, s.locationsOf("y-c"))
+}
+
+func TestARowOfAnOperatorAirsARestrictedFilmOnlyAsADeclaredCopy(t *testing.T) {
+	all := maps.Clone(restrictions)
+	all["staged"] = func(s *shelf, id, location string) {
+		s.must(api.Catalog{Replace: true}, sourceRow(id, "/library/old.mp4"))
+		require.NoError(t, s.client.Delete(t.Context(), []string{id + "~1"}))
+		s.must(api.Catalog{Stage: true}, sourceRow(id, location))
+	}
+	for restriction, restrict := range all {
+		for _, id := range []string{"new", "open"} {
+			s := newShelf(t, map[string]string{"/library/a.mp4": "film", "/copy.mp4": "film", "/library/open.mp4": "open", "/library/old.mp4": "old"})
+			s.must(api.Catalog{}, sourceRow("a", "/library/a.mp4")+"open,/library/open.mp4\n")
+			restrict(s, "a", "/library/a.mp4")
+			for _, of := range []string{"", id, "open", "unknown"} {
+				_, err := s.try(api.Catalog{Replace: true}, copyRow(id, "/copy.mp4", of))
+				requireRefusal(t, err, http.StatusConflict, `"copy_of" with the value a`)
+			}
+			_, err := s.client.PutTitle(t.Context(), id, api.TitleChange{Source: new("/copy.mp4"), Replace: true})
+			requireRefusal(t, err, http.StatusConflict, "copy_of")
+			_, err = s.client.PutTitle(t.Context(), id, api.TitleChange{Source: new("/copy.mp4"), Replace: true, CopyOf: "a"})
+			require.NoError(t, err, restriction)
+			require.Equal(t, "film", s.onAir()[id], restriction)
+		}
+	}
 }
 
 func TestAScanWithRelativePathsAirsNoRestrictedFilm(t *testing.T) {
@@ -502,7 +677,7 @@ func TestOneCatalogueMayGiveAFileTwoTitles(t *testing.T) {
 	s.must(api.Catalog{Base: "/library"}, clip)
 	assert.Equal(t, 1, s.must(api.Catalog{Base: "/library", DryRun: true}, clip+"a,The Film,a.mp4\n").Added)
 	restrictions["withdrawn"](s, "clip", "")
-	assert.Zero(t, s.must(api.Catalog{Base: "/library"}, clip+"a,a,a.mp4\n").Added)
+	assert.Zero(t, s.must(api.Catalog{Base: "/library", SkipBad: true}, clip+"a,a,a.mp4\n").Added)
 }
 
 func TestAnEarlierReleasesDeletionClaimsNoFileOfALivingTitle(t *testing.T) {
@@ -554,9 +729,9 @@ func TestAddingAnImportedFileThatHasChangedOrMovedReplacesItsTrack(t *testing.T)
 func TestTheImportThatRestrictsAFilmGivesItNoOpenTitleUnderAListedID(t *testing.T) {
 	for column, date := range map[string]string{"available_from": "2999-01-01", "available_until": "2001-01-01"} {
 		s := newShelf(t, map[string]string{"/library/a.mp4": "film"})
-		rows := "id,name,source," + column + "\ncms,The Film,/library/a.mp4,"
+		rows := "id,scanned_as,source," + column + "\ncms,,/library/a.mp4,"
 		s.must(api.Catalog{}, rows+"\n")
-		s.must(api.Catalog{}, rows+date+"\na,The Film,/library/a.mp4,\n")
+		s.must(api.Catalog{}, rows+date+"\na,a,/library/a.mp4,\n")
 		assert.Empty(t, s.onAir(), column)
 	}
 }
@@ -574,7 +749,7 @@ func TestASidecarThatACopyReplacedStaysOutOnceThatIsRemoved(t *testing.T) {
 }
 
 func TestTheImportThatGivesARestrictedTitleItsFileAirsThatUnderNoListedID(t *testing.T) {
-	const head, listed = "id,source,name,available_from,available_until\n", "new,/library/new.mp4,new,,\n"
+	const head, listed = "id,source,scanned_as,available_from,available_until\n", "new,/library/new.mp4,new,,\n"
 	newFiles := func() map[string]string {
 		return map[string]string{"/library/old.mp4": "old", "/library/new.mp4": "film"}
 	}
@@ -604,42 +779,31 @@ func TestTheImportThatGivesARestrictedTitleItsFileAirsThatUnderNoListedID(t *tes
 }
 
 func TestOneImportGivesANewFileSeveralTitlesThatAnOperatorMeant(t *testing.T) {
-	const head = "id,source,name,available_from\n"
-	for _, rows := range []string{
-		"film,/library/film.mp4,film,\ncms,/library/film.mp4,,\n",
-		"film,/library/film.mp4,film,2999-01-01\ncms,/library/film.mp4,,2999-01-01\n",
-		"film,/library/film.mp4,The Film,\ncms,/library/film.mp4,,2999-01-01\n",
-		"film,/library/film.mp4,,\ncms,/library/film.mp4,,2999-01-01\n",
+	const head = "id,source,copy_of,available_from,available_until\n"
+	for rows, isMeant := range map[string]bool{
+		"film,/a.mp4,,,\ncms,/b.mp4,,,\n":                                 true,
+		"film,/a.mp4,,2999-01-01,\ncms,/b.mp4,,2999-01-01,\n":             true,
+		"film,/a.mp4,cms,,\ncms,/b.mp4,,2999-01-01,\n":                    true,
+		"film,/a.mp4,,,\ncms,/b.mp4,film,2999-01-01,\n":                   true,
+		"film,/a.mp4,,2998-01-01,\ncms,/b.mp4,film,,2997-01-01\n":         true,
+		"film,/a.mp4,,,\ncms,/b.mp4,,2999-01-01,\n":                       false,
+		"film,/a.mp4,,,\ncms,/b.mp4,,,2999-01-01\n":                       false,
+		"film,/a.mp4,other,,\ncms,/b.mp4,,,2001-01-01\nother,/c.mp4,,,\n": false,
 	} {
-		s := newShelf(t, map[string]string{"/library/film.mp4": "film"})
-		assert.Equal(t, 2, s.must(api.Catalog{Replace: true, DryRun: true}, head+rows).Added, rows)
-	}
-}
-
-// These are dry runs, in which neither row can be committed before the other is judged.
-func TestOneImportGivesAFileToAFilmAndToASecondTitleWithDates(t *testing.T) {
-	const head = "id,source,name,available_from,available_until\n"
-	for _, own := range []string{",", "2998-01-01,"} {
-		s := newShelf(t, map[string]string{"/library/pier.mp4": "film"})
-		rows := "pier,/library/pier.mp4,pier," + own + "\nfest,/library/pier.mp4,At the festival,,2997-01-01\n"
-		assert.Equal(t, 2, s.must(api.Catalog{DryRun: true}, head+rows).Added, own)
-	}
-	for _, dates := range []string{",2999-01-01", "2999-01-01,"} {
-		s := newShelf(t, map[string]string{"/v1/pier.mp4": "film", "/v2/pier.mp4": "new cut"})
-		s.must(api.Catalog{}, head+"pier,/v1/pier.mp4,pier,,\n")
-		s.must(api.Catalog{}, head+"fest,/v1/pier.mp4,,"+dates+"\n")
-		rows := "pier,/v2/pier.mp4,pier,,\nfest,/v2/pier.mp4,," + dates + "\n"
-		assert.Equal(t, 2, s.must(api.Catalog{Replace: true, DryRun: true}, head+rows).Replaced, dates)
-	}
-	for _, other := range []string{"The Pier,2999-01-01,", "The Pier,,2001-01-01", "pier,,2999-01-01", ",,2999-01-01"} {
-		s := newShelf(t, map[string]string{"/library/pier.mp4": "film"})
-		rows := "pier,/library/pier.mp4,pier,,\ncms,/library/pier.mp4," + other + "\n"
-		assert.Equal(t, 1, s.must(api.Catalog{DryRun: true}, head+rows).Added, other)
+		s := newShelf(t, map[string]string{"/a.mp4": "film", "/b.mp4": "film", "/c.mp4": "other", "/v2.mp4": "new cut"})
+		_, err := s.try(api.Catalog{}, head+rows)
+		if !isMeant {
+			requireRefusal(t, err, http.StatusConflict, `"copy_of" with the value cms`)
+			continue
+		}
+		require.NoError(t, err, rows)
+		rows = strings.NewReplacer("/a.mp4", "/v2.mp4", "/b.mp4", "/v2.mp4").Replace(rows)
+		assert.Equal(t, 2, s.must(api.Catalog{Replace: true}, head+rows).Replaced, rows)
 	}
 }
 
 func TestALicencesEndReachesAListedRowOfTheSameImport(t *testing.T) {
 	s := newShelf(t, map[string]string{"/library/pier.mp4": "film"})
-	result := s.must(api.Catalog{DryRun: true}, "id,source,name,available_until\npier,/library/pier.mp4,pier,\ncms,/library/pier.mp4,The Pier,2999-01-01\n")
-	known.Bug(t, "Not equal", func(t require.TestingT) { require.Equal(t, 1, result.Added) })
+	result := s.must(api.Catalog{DryRun: true}, "id,source,scanned_as,available_until\npier,/library/pier.mp4,pier,\ncms,/library/pier.mp4,,2999-01-01\n")
+	require.Equal(t, 1, result.Added)
 }

@@ -12,9 +12,9 @@ import (
 	"strings"
 
 	"github.com/wick-cluster/wick/internal/bucket"
-	"github.com/wick-cluster/wick/internal/operate/admin/importer"
+	"github.com/wick-cluster/wick/internal/catalog"
+	"github.com/wick-cluster/wick/internal/catalog/importer"
 	"github.com/wick-cluster/wick/internal/operate/api"
-	"github.com/wick-cluster/wick/internal/operate/catalog"
 )
 
 // importHandler runs the imports of catalogues, and answers for those of other nodes.
@@ -77,7 +77,10 @@ func (h *importHandler) beginImport(r *http.Request) *importer.Import {
 	im := h.importer.Begin(cmp.Or(callerOf(r.Context()).place, h.Ledger.Applied()))
 	im.Confined = h.confinementOf(r)
 	if callerOf(r.Context()).keyed != nil {
-		im.WasMade = h.wasMade
+		im.WasMade = func(ctx context.Context, subject []byte) (bool, error) {
+			made, err := h.wasMade(ctx, subject)
+			return made, forImporter(err)
+		}
 	}
 	return im
 }
@@ -120,6 +123,7 @@ func (h *importHandler) readRows(r *http.Request, body io.Reader, im *importer.I
 	for name, set := range switches {
 		*set, _ = strconv.ParseBool(r.URL.Query().Get(name)) // one that is left out is false
 	}
+	im.Answers.Take, im.Answers.Leave = r.URL.Query()["take"], r.URL.Query()["leave"]
 	im.Protect, err = h.contentKeys.readProtectHeader(r)
 	if err != nil {
 		return err
@@ -131,7 +135,7 @@ func (h *importHandler) readRows(r *http.Request, body io.Reader, im *importer.I
 		return h.ladders.readOutdated(r, im)
 	}
 	prefix, size := r.URL.Query().Get("prefix"), max(0, int(r.ContentLength))
-	im.Base = r.URL.Query().Get("base")
+	im.Base, im.Confirm = r.URL.Query().Get("base"), r.URL.Query().Get("confirm")
 	if prefix != "" {
 		size = catalog.MaxBytes
 	}
@@ -140,7 +144,7 @@ func (h *importHandler) readRows(r *http.Request, body io.Reader, im *importer.I
 			return refusal(http.StatusForbidden, "%v", err)
 		}
 	}
-	if err := im.Hold(0, size); err != nil {
+	if err := fromImporter(im.Hold(0, size)); err != nil {
 		return err
 	}
 	var listing catalog.Listing
@@ -158,10 +162,10 @@ func (h *importHandler) readRows(r *http.Request, body io.Reader, im *importer.I
 	if len(text) > catalog.MaxBytes {
 		return tooLarge(catalog.MaxBytes)
 	}
-	if err := im.Hold(catalog.MostRows(text), len(text)); err != nil {
+	if err := fromImporter(im.Hold(catalog.MostRows(text), len(text))); err != nil {
 		return err
 	}
-	im.Catalogue, err = catalog.Read(bytes.NewReader(text))
+	im.Catalogue, err = catalog.Read(bytes.NewReader(text), r.URL.Query()["ignore_column"]...)
 	if err != nil {
 		return refusal(http.StatusBadRequest, "%v", err)
 	}
@@ -169,11 +173,7 @@ func (h *importHandler) readRows(r *http.Request, body io.Reader, im *importer.I
 		im.Rows[i].Line = 0 // nobody has the file
 	}
 	im.Bad, im.Notes = append(listing.Bad, im.Bad...), append(listing.Notes, im.Notes...)
-	im.Board.Announce(im.IgnoredColumns)
-	if err := im.KeepIDs(r.Context()); err != nil {
-		return err
-	}
-	return im.Hold(len(im.Rows)+len(im.Bad), len(text))
+	return fromImporter(im.Hold(len(im.Rows)+len(im.Bad), len(text)))
 }
 
 // heldBody holds memory for a body of no stated length as that arrives.
@@ -186,7 +186,7 @@ type heldBody struct {
 func (b *heldBody) Read(p []byte) (int, error) {
 	n, err := b.Reader.Read(p)
 	b.read += n
-	return n, cmp.Or(b.im.Hold(0, max(b.stated, b.read)), err)
+	return n, cmp.Or(fromImporter(b.im.Hold(0, max(b.stated, b.read))), err)
 }
 
 func (h *importHandler) listPrefix(ctx context.Context, prefix string) (catalog.Listing, error) {
@@ -198,7 +198,9 @@ func (h *importHandler) listPrefix(ctx context.Context, prefix string) (catalog.
 	if err != nil {
 		return catalog.Listing{}, err
 	}
-	return catalog.FromPrefix(prefix, locations)
+	return catalog.FromPrefix(prefix, locations, func(location string) ([]byte, error) {
+		return h.ReadStart(ctx, location, catalog.MaxPlaylistBytes)
+	})
 }
 
 // runImport runs an import and ends it. It probes no further once the caller has gone, or its token is revoked.
@@ -215,28 +217,39 @@ func (h *importHandler) runImport(ctx context.Context, im *importer.Import, prog
 		}
 		progress(state)
 	})
+	err = fromImporter(err)
 	if im.DryRun {
 		return result, err
 	}
 	if err == nil && mayTakeDown(im, result) {
-		_, err = h.takedowns.awaitTakedown(ctx)
+		err = h.takedowns.awaitTakedown(ctx)
 	}
 	if went := result.Added + result.Updated + result.Replaced; err != nil && went > 0 {
 		refused := *h.explain(callerOf(ctx).Request, err)
 		refused.Message += whatWentIn(went, result.Taken)
-		refused.Message = strings.TrimSpace(refused.Message + "\n" + im.IgnoredColumns)
 		err = &refused
 	}
 	if result.Added+result.Updated+result.Replaced+result.Skipped > 0 {
 		h.Log.Info("catalogue imported", "added", result.Added, "updated", result.Updated, "replaced", result.Replaced,
 			"unchanged", result.Unchanged, "left_out", result.Skipped)
 	}
-	if err == nil && len(result.Overtaken) > 0 && callerOf(ctx).place != 0 {
-		lost := api.Overtaken(result.Overtaken)
-		lost.Result = &result
-		return result, lost
+	if err == nil && callerOf(ctx).place != 0 {
+		err = refuseLosses(result)
+	}
+	if err == nil && !im.Defaults {
+		err = h.takedowns.checkDoubles(ctx, restrictedBy(im)...)
 	}
 	return result, err
+}
+
+// refuseLosses fails an import that left a value as somebody else had set it: the title may play when its row says not.
+func refuseLosses(result api.ImportResult) error {
+	if len(result.Overtaken) == 0 {
+		return nil
+	}
+	lost := api.Overtaken(result.Overtaken)
+	lost.Result = &result
+	return lost
 }
 
 // whatWentIn ends the message of an import that failed after it had committed some titles.

@@ -103,7 +103,7 @@ func TestAnImportOfTheSameContentMovesItsSource(t *testing.T) {
 
 func TestAnImportNamesTheTitlesOfEarlierRecipes(t *testing.T) {
 	f, all := newFollower(t), "id,source\n"
-	for id, build := range map[string]string{"first": "ffmpeg/5.1", "second": "libav/2/59.37/a", "third": "libav/4/59.37/c", "fourth": "libav/9/59.37/d"} {
+	for id, build := range map[string]string{"first": "ffmpeg/5.1", "second": "libav/2/59.37/a", "third": "libav/4/59.37/c", "fourth": "libav/10/59.37/d"} {
 		f.change(func() { f.build = build })
 		f.mustImport(t, "id,source\n"+id+",film.mp4\n")
 		all += id + ",film.mp4\n"
@@ -111,7 +111,7 @@ func TestAnImportNamesTheTitlesOfEarlierRecipes(t *testing.T) {
 	want := api.ImportResult{Unchanged: 4, Outdated: 3, OutdatedIDs: []string{"first", "second", "third"}}
 	require.Equal(t, want, f.mustImport(t, all))
 
-	f.change(func() { f.build = "libav/9/59.37/d" })
+	f.change(func() { f.build = "libav/10/59.37/d" })
 	f.importWith(t, api.Catalog{Replace: true, Reencode: true}, all)
 	require.Equal(t, api.ImportResult{Unchanged: 4}, f.mustImport(t, all))
 }

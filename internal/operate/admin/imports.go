@@ -14,9 +14,9 @@ import (
 	"sync"
 	"time"
 
+	"github.com/wick-cluster/wick/internal/catalog/importer"
 	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/cluster/peer"
-	"github.com/wick-cluster/wick/internal/operate/admin/importer"
 	"github.com/wick-cluster/wick/internal/operate/api"
 )
 
@@ -182,6 +182,9 @@ func (h *importHandler) newJob(ctx context.Context, im *importer.Import, backgro
 func (h *importHandler) runJob(ctx context.Context, j *job, im *importer.Import, progress func(api.ImportProgress)) (api.ImportResult, error) {
 	defer j.cancel(nil)
 	result, err := h.runImport(ctx, im, progress)
+	if err == nil && !im.DryRun && !im.Defaults {
+		err = refuseLosses(result)
+	}
 	outcome := j.state()
 	if err == nil {
 		outcome.State, outcome.Result = api.ImportDone, &result

@@ -37,7 +37,7 @@ func (h *signingHandler) ensureKey(ctx context.Context, willDo func(signing.Keyr
 		return err
 	}
 	_, err := h.submit(withCaller(ctx, nil), func(cmd *ledger.Command) error {
-		h.restOn(cmd, drawnSetting)
+		h.Ledger.RestOn(cmd, drawnSetting)
 		ring, err := h.keyring()
 		if err != nil || willDo(ring) {
 			return err
@@ -76,11 +76,7 @@ func (h *signingHandler) addKeyRotation(cmd *ledger.Command, grace time.Duration
 	if err != nil {
 		return err
 	}
-	if h.mustDerive() {
-		cmd.Settings = append(cmd.Settings, ring.RotateDerived(time.Now(), grace)...)
-	} else {
-		cmd.Settings = append(cmd.Settings, ring.Rotate(time.Now(), grace)...)
-	}
+	cmd.Settings = append(cmd.Settings, ring.Rotate(time.Now(), grace)...)
 	return nil
 }
 

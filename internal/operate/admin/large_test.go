@@ -16,6 +16,7 @@ import (
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/ledger/commit"
 	"github.com/wick-cluster/wick/internal/media"
+	"github.com/wick-cluster/wick/internal/need"
 	"github.com/wick-cluster/wick/internal/operate/api"
 )
 
@@ -117,6 +118,7 @@ func TestALargeImportCountsATitleThatAnotherAddsAfterItsSeal(t *testing.T) {
 }
 
 func TestALargeDeletionIsOneChange(t *testing.T) {
+	need.FullRun(t, "it is slow")
 	csv, ids := manyTitles(35_000)
 	f := newFollower(t)
 	f.mustImport(t, csv)

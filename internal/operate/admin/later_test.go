@@ -11,8 +11,9 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/wick-cluster/wick/internal/catalog"
+	"github.com/wick-cluster/wick/internal/need"
 	"github.com/wick-cluster/wick/internal/operate/api"
-	"github.com/wick-cluster/wick/internal/operate/catalog"
 )
 
 // atEachMoment runs a test twice, on a film whose source has been corrected. What the test passes to meanwhile
@@ -169,6 +170,7 @@ func TestImportsPastTheNodesLimitAreRefusedUntilOthersEnd(t *testing.T) {
 }
 
 func TestAnImportOfVeryManyTitlesIsCheckedWholeAndGoesInInSteps(t *testing.T) {
+	need.FullRun(t, "it is slow")
 	f := newFollower(t)
 	f.mustImport(t, "id,duration\nzz,10\n")
 	var rows strings.Builder

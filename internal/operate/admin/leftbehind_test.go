@@ -6,7 +6,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/wick-cluster/wick/internal/known"
 	"github.com/wick-cluster/wick/internal/operate/api"
 )
 
@@ -26,8 +25,7 @@ func TestAReplacedRevisionKeepsItsSubtitles(t *testing.T) {
 	s := newShelf(t, map[string]string{"/films/a.mp4": "film", "/films/a.de.srt": "wrong", "/new/a.mp4": "film", "/new/a.de.srt": "right"})
 	s.must(api.Catalog{}, sourceRow("a", "/films/a.mp4"))
 	s.must(api.Catalog{Replace: true}, sourceRow("a", "/new/a.mp4"))
-	err := s.CheckSidecars(t.Context(), s.filesOf("a").Revisions[1], nil)
-	known.Bug(t, "no /new/a.de.srt", func(t require.TestingT) { require.NoError(t, err) })
+	require.Empty(t, s.lostTracks("a"))
 }
 
 func TestEachRevisionsDubFollowsARenamedLibrary(t *testing.T) {

@@ -14,9 +14,9 @@ import (
 )
 
 // recoverInMidUpgrade takes the last step of a recovery that keeps n1 to n3, and has heard of the ids up to the given one.
-func recoverInMidUpgrade(t *testing.T, version member.Version, id member.ID) (*follower, error) {
+func recoverInMidUpgrade(t *testing.T, id member.ID) (*follower, error) {
 	const emptyMap = 0xa0 // in CBOR
-	f := newFollowerFrom(t, []byte{'w', 'l', byte(version), emptyMap})
+	f := newFollowerFrom(t, []byte{'w', 'l', byte(member.Previous), emptyMap})
 	f.change(func() { f.history = member.NewHistory(true) })
 	newest := f.file.Members[0]
 	newest.ID = id
@@ -24,34 +24,21 @@ func recoverInMidUpgrade(t *testing.T, version member.Version, id member.ID) (*f
 	request := httptest.NewRequestWithContext(t.Context(), http.MethodPost, "/api/v1/recovery/revoke", nil)
 	err := f.handler.checkUpgrade(request)
 	if err == nil { // the fixture has no port for the operator's certificate
-		_, err = f.handler.recovery.revokeOthers(request, clusterfile.Describe(newest))
+		_, err = f.handler.recovery.revokeOthers(request, api.OthersRequest{Member: clusterfile.Describe(newest)})
 	}
-	require.Equal(t, version, f.leader.Version())
+	require.Equal(t, member.Previous, f.leader.Version())
 	return f, err
 }
 
 func TestARecoveryInMidUpgradeRevokesTheNodesThatItLeftOut(t *testing.T) {
-	for _, version := range []member.Version{member.Version6, member.Version7} {
-		f, err := recoverInMidUpgrade(t, version, 4)
-		require.NoError(t, err)
-		require.Equal(t, []member.ID{4}, roster.Revoked(f.leader))
-	}
+	f, err := recoverInMidUpgrade(t, 4)
+	require.NoError(t, err)
+	require.Equal(t, []member.ID{4}, roster.Revoked(f.leader))
 }
 
 func TestARecoveryInMidUpgradeThatLeavesNobodyOutSucceeds(t *testing.T) {
-	for _, version := range []member.Version{member.Previous, member.Version5} {
-		_, err := recoverInMidUpgrade(t, version, 3)
-		require.NoError(t, err)
-	}
-}
-
-func TestARecoveryInMidUpgradeFromVersion5RevokesTheNodesThatItLeftOut(t *testing.T) {
-	for _, version := range []member.Version{member.Previous, member.Version5} {
-		f, err := recoverInMidUpgrade(t, version, 4)
-		require.NoError(t, err)
-		require.Equal(t, []member.ID{4}, roster.Removed(f.leader), "a node judges certificates by this list")
-		require.Empty(t, roster.Revoked(f.leader), "an older node would apply a revocation otherwise")
-	}
+	_, err := recoverInMidUpgrade(t, 3)
+	require.NoError(t, err)
 }
 
 func TestANodeWhoseDiskHangsBeginsNoRecovery(t *testing.T) {
@@ -82,9 +69,9 @@ func TestATokenFromBeforeTheFirstRestoreOutlastsWhatThatRecoveryGaveUp(t *testin
 
 		next := lost.successor(t, fork)
 		next.tokens(t, http.MethodPost, "cms")
-		next.reopens(t, fork)
+		next.recovers(t)
 		require.NoError(t, next.Barrier(t.Context()))
-		next.reopens(t, next.leader.Applied())
+		next.recovers(t)
 		keep(lost)(next)
 		require.True(t, next.hasToken("cms"))
 		require.False(t, next.hasToken("revoked"))

@@ -11,11 +11,11 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/wick-cluster/wick/internal/catalog"
 	"github.com/wick-cluster/wick/internal/encode"
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/media"
 	"github.com/wick-cluster/wick/internal/operate/api"
-	"github.com/wick-cluster/wick/internal/operate/catalog"
 )
 
 // CheckSidecars finds a title's subtitles everywhere but in a folder named "bare".
@@ -48,7 +48,7 @@ func changeFolder(t *testing.T, root, steps string) {
 func TestAFileThatWasTakenDownGetsNoSecondID(t *testing.T) {
 	for name, c := range map[string]struct {
 		before, after string
-		added         int // beside a withdrawn title
+		added         int // films that are truly new
 	}{
 		"a file of the same name comes":     {"+m/a.b.mp4", "+m/a,b.mp4", 1},
 		"a file of the same name goes":      {"+a.b.mp4 +a,b.mp4", "-a,b.mp4", 0},
@@ -78,13 +78,13 @@ func TestAFileThatWasTakenDownGetsNoSecondID(t *testing.T) {
 			require.NoError(t, f.client.Withdraw(t.Context(), ids))
 			if deleted {
 				require.NoError(t, f.client.Delete(t.Context(), ids))
-				assert.Zero(t, importFolder(c.after).Added, name)
+				assert.Equal(t, c.added, importFolder(c.after).Added, name)
 				continue
 			}
 			result := importFolder(c.after)
-			assert.Equal(t, []int{c.added, 1, 0}, []int{result.Added, result.Unchanged, result.Skipped}, name)
+			assert.Equal(t, []int{c.added, 0}, []int{result.Added, result.Skipped}, name)
 			result = importFolder("")
-			assert.Equal(t, []int{0, 1 + c.added}, []int{result.Added, result.Unchanged}, name)
+			assert.Equal(t, []int{0, 0, len(ids) + c.added}, []int{result.Added, result.Updated, f.leader.TitleCount()}, name)
 		}
 	}
 }
@@ -107,7 +107,6 @@ func TestADryRunChangesNothing(t *testing.T) {
 	result := f.importWith(t, api.Catalog{Replace: true, DryRun: true}, "id,duration,name,year\na,10,,\nb,10,B,\nc,20,,\nd,10,,\n")
 	assert.Equal(t, []api.Change{{ID: "b", Outcome: api.Updated}, {ID: "c", Outcome: api.Replaced}, {ID: "d", Outcome: api.Added}}, result.Changes)
 	assert.Equal(t, []int{1, 1, 1, 1}, []int{result.Added, result.Updated, result.Replaced, result.Unchanged})
-	assert.Contains(t, result.Notes[0], `"year"`)
 	assert.Equal(t, version, f.leader.CatalogVersion())
 	assert.Equal(t, 3, f.leader.TitleCount())
 
@@ -160,25 +159,4 @@ func TestAnImportKeepsADigestThatCameWhileItRan(t *testing.T) {
 			assert.Equal(t, digested, record())
 		}
 	}
-}
-
-func TestAnImportNamesTheOtherTitlesOfAFile(t *testing.T) {
-	f, root := newFollower(t), t.TempDir()
-	importFolder := func(steps string) []string {
-		changeFolder(t, root, steps)
-		listing, err := catalog.FromFolder(root)
-		require.NoError(t, err)
-		return append(listing.Notes, f.importWith(t, api.Catalog{}, string(listing.CSV)).Notes...)
-	}
-	importFolder("+m/a.mp4 +b.mp4") // two titles, as an earlier release made of some links
-	notes := importFolder("-b.mp4 b.mp4>m/a.mp4 c.mp4>m/a.mp4")
-	require.Equal(t, []string{
-		`"m/a.mp4" and "b.mp4" are one file, and are listed once.`,
-		`"m/a.mp4" and "c.mp4" are one file, and are listed once.`,
-		`"b.mp4" is the file of title m-a, but has a title of its own, b. A withdrawal of one leaves the other.`,
-	}, notes)
-
-	require.NoError(t, f.client.Withdraw(t.Context(), []string{"b"}))
-	require.NoError(t, f.client.Delete(t.Context(), []string{"b"}))
-	require.Equal(t, notes[:2], importFolder(""))
 }

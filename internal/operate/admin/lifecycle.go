@@ -16,6 +16,7 @@ import (
 // Roster changes the membership.
 type Roster interface {
 	Add(ctx context.Context, m member.Member) (member.Member, error)
+	SetZones(ctx context.Context, zoneOfHost map[string]string) error
 	Drain(ctx context.Context, id member.ID) error
 	Undrain(ctx context.Context, id member.ID) error
 	Remove(ctx context.Context, id member.ID, force bool) error
@@ -25,7 +26,6 @@ type Roster interface {
 // nodeHandler adds, drains, removes and restarts nodes.
 type nodeHandler struct {
 	*decider
-	merger *merger
 	signer *signingHandler
 }
 
@@ -35,10 +35,14 @@ func (h *nodeHandler) addNode(r *http.Request, req api.Member) (api.Member, erro
 	}
 	var added member.Member
 	err := h.changeRoster(r, func(ctx context.Context) (err error) {
-		added, err = h.Roster.Add(ctx, member.Member{Host: req.Host, URL: req.URL, PeerAddr: req.PeerAddr})
+		added, err = h.Roster.Add(ctx, member.Member{Host: req.Host, Zone: req.Zone, URL: req.URL, PeerAddr: req.PeerAddr})
 		return err
 	})
 	return clusterfile.Describe(added), err
+}
+
+func (h *nodeHandler) setZones(r *http.Request, req api.ZonesRequest) (api.None, error) {
+	return api.None{}, h.changeRoster(r, func(ctx context.Context) error { return h.Roster.SetZones(ctx, req.Hosts) })
 }
 
 // changeNode serves a change to the node that the path names.
@@ -57,11 +61,11 @@ func (h *nodeHandler) removeNode(r *http.Request) (api.None, error) {
 	reply, err := h.changeNode(func(nodes Roster, ctx context.Context, id member.ID) error {
 		return nodes.Remove(ctx, id, forcesRemoval(r))
 	})(r)
-	if err == nil && forcesRemoval(r) && h.Ledger.Has(member.Version5) {
+	if err == nil && forcesRemoval(r) {
 		_, err = h.submit(r.Context(), func(cmd *ledger.Command) error { return h.signer.addKeyRotation(cmd, api.DefaultKeyGrace) })
 	}
 	if err == nil {
-		if err := h.merger.writeDisks(r.Context()); err != nil { // this node may be the one that has just left
+		if err := h.merger.WriteDisks(r.Context()); err != nil { // this node may be the one that has just left
 			h.Log.Warn("a removal is in the ledger, but not known to be on enough disks", "error", err)
 		}
 	}

@@ -11,7 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
-	"github.com/wick-cluster/wick/internal/operate/admin/backup"
+	"github.com/wick-cluster/wick/internal/recovery/backup"
 )
 
 // emptyArchive runs a function in place of its listing.
@@ -32,7 +32,7 @@ func TestAReopeningOutlastsItsRequestAndReportsAFailedSearch(t *testing.T) {
 		require.NoError(t, ctx.Err())
 		return errors.New("no such bucket")
 	}}
-	recovery := recoveryHandler{decider: f.handler.merger.decider, merger: f.handler.merger}
+	recovery := recoveryHandler{decider: f.handler.decider}
 	result, err := recovery.reopen(httptest.NewRequestWithContext(request, http.MethodPost, "/", nil))
 	require.NoError(t, err)
 	require.False(t, f.leader.AwaitsRestore(f.History()))

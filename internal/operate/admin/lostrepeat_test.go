@@ -23,6 +23,7 @@ func TestTheRepeatOfAChangeThatLostSaysSoThoughItsTitleHasSinceBeenReplaced(t *t
 		f.handler.Commit = &lateResult{f, func() {
 			replacement := f.sendAt(t, f.place(t), "POST /catalog?replace=true", "id,duration\nfilm,20\nother,20\n")
 			require.Equal(t, http.StatusOK, replacement.Code, replacement.Body)
+			f.loseSightOfAttempts()
 			repeat = f.sendWith(t, route, body, headers...)
 		}}
 		f.sendWith(t, route, body, headers...)

@@ -45,8 +45,8 @@ func TestOnlyTheOperatorsFileGetsARandomTokenBack(t *testing.T) {
 func TestATokenOfTheLastReleaseKeepsItsGraceAfterARandomOne(t *testing.T) {
 	f := newFollower(t)
 	f.file.Shared = true
-	salts := tokenSalts{}.rotate(time.Now(), time.Hour)
-	_, err := f.Commit(t.Context(), ledger.Command{Settings: []ledger.Setting{salts.setting()}})
+	salts := tokenSalts{Current: "second", PreviousUntil: time.Now().Add(time.Hour), Rotated: time.Now()}
+	_, err := f.Commit(t.Context(), ledger.Command{Settings: []ledger.Setting{jsonSetting(tokenSetting, salts)}})
 	require.NoError(t, err)
 	random, err := api.New(f.url, clusterfile.DerivedToken(f.file.Secret, salts.Current)).RotateToken(t.Context(), time.Hour)
 	require.NoError(t, err)

@@ -130,7 +130,7 @@ func TestTheOpenAPIFileDescribesTheServer(t *testing.T) {
 	c.call(200, "POST /catalog/protect", `{"ids": ["film"], `+key+`}`)
 	c.call(403, "POST /catalog/protect", `{"ids": ["film"], "cpix": {"url": "`+f.url+`"}}`)
 	assert.Len(t, c.title(200, "PATCH /titles/film", `{"protect": {"scheme": "both", `+key+`}}`).Keys, 6)
-	for _, line := range []string{"POST /catalog/unprotect", "POST /warm", "POST /warm/cancel", "POST /catalog/withdraw", "POST /catalog/release"} {
+	for _, line := range []string{"POST /catalog/unprotect", "POST /warm", "POST /warm/prepared", "POST /warm/cancel", "POST /catalog/withdraw", "POST /catalog/release"} {
 		c.call(200, line, `{"ids": ["film"]}`)
 		c.call(404, line, `{"ids": ["film", "other"]}`)
 	}

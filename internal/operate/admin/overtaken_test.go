@@ -15,7 +15,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wick-cluster/wick/internal/encode/recipe"
-	"github.com/wick-cluster/wick/internal/known"
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/media"
 	"github.com/wick-cluster/wick/internal/operate/api"
@@ -116,7 +115,7 @@ func TestAnImportNamesTheTitlesThatKeepALaterValue(t *testing.T) {
 		f.mustImport(t, "id,duration\nfilm,10\n")
 		f.onCommit.Store(new(func() { f.mustSend(t, "PATCH /titles/film", `{"name": "Later"}`) }))
 		result, err := f.client.Import(t.Context(), api.Catalog{CSV: []byte(csv), Replace: true}, nil)
-		require.NoError(t, err)
+		requireRefusal(t, err, http.StatusPreconditionFailed, "a later decision about film stands")
 		require.Equal(t, []string{"film"}, result.Overtaken)
 		require.Equal(t, []string{"Later", "New"}, []string{f.mustTitle(t, "film").Name, f.mustTitle(t, "new").Name})
 	}
@@ -140,18 +139,9 @@ func TestNoPinOutlastsAWithdrawalThatRacesWithIt(t *testing.T) {
 	}
 }
 
-func TestTwoBareRotationsOfTheKeysFollowEachOther(t *testing.T) {
+func TestARotationOfTheKeysThatIsHeldUpEndsNoLaterGrace(t *testing.T) {
 	f := newFollower(t)
-	f.onCommit.Store(new(func() { f.mustSend(t, "POST /keys/rotate", `{"grace": 3600}`) }))
-	f.mustSend(t, "POST /keys/rotate", `{"grace": 0}`)
-	ring, err := f.handler.signer.keyring()
-	require.NoError(t, err)
-	require.Len(t, ring.Live(time.Now()), 1)
-}
-
-// The node can't tell this from two rotations that were sent at once, which must both act.
-func TestABareRotationOfTheKeysThatIsHeldUpEndsNoLaterGrace(t *testing.T) {
-	f := newFollower(t)
+	f.mustSend(t, "POST /keys/rotate", "") // a new cluster has no key
 	var signed string
 	f.onCommit.Store(new(func() {
 		ring, err := f.handler.signer.keyring()
@@ -159,11 +149,12 @@ func TestABareRotationOfTheKeysThatIsHeldUpEndsNoLaterGrace(t *testing.T) {
 		signed = ring.Sign("film", time.Now().Add(time.Hour))
 		f.mustSend(t, "POST /keys/rotate", `{"grace": 3600}`)
 	}))
-	f.send(t, "POST /keys/rotate", `{"grace": 0}`)
+	require.Equal(t, http.StatusPreconditionRequired, f.sendAt(t, "", "POST /keys/rotate", `{"grace": 0}`).Code)
+	require.Equal(t, http.StatusPreconditionFailed, f.sendAt(t, f.place(t), "POST /keys/rotate", `{"grace": 0}`).Code)
 	ring, err := f.handler.signer.keyring()
 	require.NoError(t, err)
 	_, _, err = ring.Check(signed, time.Now())
-	known.Bug(t, "unknown or retired", func(t require.TestingT) { require.NoError(t, err) })
+	require.NoError(t, err)
 }
 
 // distant takes a round trip for each barrier.
@@ -263,7 +254,7 @@ func TestADeletionDoesNotYieldToLaterKeys(t *testing.T) {
 	require.Equal(t, http.StatusOK, f.sendAt(t, place, "DELETE /titles/film", "").Code)
 }
 
-func TestALateChangeOfADateBeatsNoImportThatBeganAfterIt(t *testing.T) {
+func TestAnImportThatLostADateToALateChangeFails(t *testing.T) {
 	const expired = "id,duration,available_until\nfilm,10,2020-01-01\n"
 	for route, body := range map[string]string{
 		"PATCH /titles/film": `{"available_until": "2099-01-01"}`,
@@ -274,31 +265,30 @@ func TestALateChangeOfADateBeatsNoImportThatBeganAfterIt(t *testing.T) {
 		earlier := f.place(t)
 		f.onCommit.Store(new(func() { assert.Equal(t, http.StatusOK, f.sendAt(t, earlier, route, body).Code, route) }))
 		reply := f.send(t, "POST /catalog", expired)
-		require.Equal(t, http.StatusOK, reply.Code, route)
-		state := f.mustTitle(t, "film").State
-		if state != api.Expired {
-			require.Contains(t, reply.Body.String(), `"overtaken":["film"]`, route)
-		}
-		known.Bug(t, `actual *: "available"`, func(t require.TestingT) { require.Equal(t, api.Expired, state) })
+		require.Equal(t, http.StatusPreconditionFailed, reply.Code, route)
+		require.Contains(t, reply.Body.String(), `"titles":["film"]`, route)
+		require.Equal(t, http.StatusOK, f.send(t, "POST /catalog", expired).Code, route)
+		require.Equal(t, api.Expired, f.mustTitle(t, "film").State)
 	}
 }
 
-func TestABareCreationOfATokenThatIsHeldUpUndoesNoRevocation(t *testing.T) {
+func TestACreationOfATokenThatIsHeldUpUndoesNoRevocation(t *testing.T) {
 	f := newFollower(t)
 	f.onCommit.Store(new(func() {
 		f.mustSend(t, "POST /tokens/cms", "")
 		f.mustSend(t, "DELETE /tokens/cms", "")
 	}))
-	require.Equal(t, http.StatusConflict, f.send(t, "POST /tokens/cms", "").Code)
+	require.Equal(t, http.StatusPreconditionFailed, f.sendAt(t, f.place(t), "POST /tokens/cms", "").Code)
 	require.NotContains(t, f.send(t, "GET /tokens", "").Body.String(), "cms")
 	f.mustSend(t, "POST /tokens/cms", "")
 }
 
 func TestABareCreationOfATokenThatArrivesLateUndoesNoRevocation(t *testing.T) {
 	f := newFollower(t)
+	place := f.place(t)
 	f.mustSend(t, "POST /tokens/cms", "") // the repeat of a request that is still in the network
 	f.mustSend(t, "DELETE /tokens/cms", "")
-	f.send(t, "POST /tokens/cms", "")
-	tokens := f.send(t, "GET /tokens", "").Body.String()
-	known.Bug(t, `should not contain "cms"`, func(t require.TestingT) { require.NotContains(t, tokens, "cms") })
+	require.Equal(t, http.StatusPreconditionRequired, f.sendAt(t, "", "POST /tokens/cms", "").Code)
+	require.Equal(t, http.StatusPreconditionFailed, f.sendAt(t, place, "POST /tokens/cms", "").Code)
+	require.NotContains(t, f.send(t, "GET /tokens", "").Body.String(), "cms")
 }

@@ -18,11 +18,10 @@ import (
 // A change that loosens a restriction or destroys something must carry a place. Any other may omit it,
 // since the worst that it can do by arriving late is to be too strict, or to bring back an old name.
 
-// currentPlace names the last decision in this node's ledger. During an upgrade the change may go to
-// a node of the last release, which reads a history and an index. That form also serves before any decision.
+// currentPlace names the last decision in this node's ledger. Before any decision, it names a history and an index.
 func (v *view) currentPlace() (string, error) {
 	head, err := v.Ledger.Head()
-	if !v.Ledger.Has(member.Version5) || head.IsZero() {
+	if head.IsZero() {
 		head = merge.Stamp{TermID: merge.TermID(v.Consensus.History()), Index: v.Ledger.Applied()}
 	}
 	head.Index = min(head.Index, v.Ledger.Applied()) // the store has an entry a moment before cached titles show it
@@ -32,7 +31,7 @@ func (v *view) currentPlace() (string, error) {
 // tellPlace gives the answer to a read its place. Call it before the ledger is read, so that the place
 // covers nothing that the answer lacks.
 func (v *view) tellPlace(c *caller) {
-	if !onlyReads(c.Request) {
+	if c == nil || !onlyReads(c.Request) {
 		return
 	}
 	if place, err := v.currentPlace(); err == nil {

@@ -207,7 +207,7 @@ func TestACommandsImportThatAnOutageStopsLiftsNoDateThatWasSetWhileItProbed(t *t
 			defer f.change(func() { f.cutOff = false })
 			return f.deliver(r)
 		}).Import(t.Context(), api.Catalog{CSV: []byte("id,source,available_from\nfilm,film.mp4,2020-01-01\nnew,new.mp4,\n"), Base: "/library"}, nil)
-		assert.NoError(t, err)
+		requireRefusal(t, err, http.StatusPreconditionFailed, "about film stands")
 	})
 	assert.Equal(t, api.Embargoed, f.mustTitle(t, "film").State)
 }

@@ -6,10 +6,11 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/wick-cluster/wick/internal/catalog/importer"
+	"github.com/wick-cluster/wick/internal/dispatch/prepare"
 	"github.com/wick-cluster/wick/internal/encode/profile"
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/media"
-	"github.com/wick-cluster/wick/internal/operate/admin/importer"
 	"github.com/wick-cluster/wick/internal/operate/api"
 )
 
@@ -39,7 +40,11 @@ func (h *profileHandler) profiles(r *http.Request) (api.Profiles, error) {
 func (h *profileHandler) describeProfiles(defined ...profile.Profile) ([]api.NamedProfile, error) {
 	described := make([]api.NamedProfile, len(defined))
 	for i, p := range defined {
-		described[i] = api.NamedProfile{Name: p.Name, ProfileDefinition: api.ProfileDefinition{Rungs: strings.Split(p.Rungs, ","), PassAC3: p.PassAC3}}
+		ladder, _ := p.Ladder() // it was checked when it was set
+		described[i] = api.NamedProfile{Name: p.Name, ProfileDefinition: api.ProfileDefinition{Rungs: strings.Split(ladder.String(), ","), PassAC3: p.PassAC3}}
+		if forms, chosen := prepare.Forms(h.Ledger, p.Name); chosen {
+			described[i].Prepare = forms.String()
+		}
 		if p.StereoBitrate > 0 {
 			described[i].StereoBitrate = fmt.Sprintf("%dk", p.StereoBitrate/1000)
 		}
@@ -73,16 +78,27 @@ func (h *profileHandler) describeProfiles(defined ...profile.Profile) ([]api.Nam
 }
 
 func (h *profileHandler) setProfile(r *http.Request, definition api.ProfileDefinition) (api.NamedProfile, error) {
-	p, err := readProfile(r.PathValue("name"), definition)
+	forms, err := readForms(definition)
+	var p profile.Profile
+	if err == nil && !onlyPrepares(definition) {
+		p, err = readProfile(r.PathValue("name"), definition)
+	}
 	if err != nil {
 		return api.NamedProfile{}, refusal(http.StatusBadRequest, "%v", err)
 	}
-	setting, err := importer.ProfileSetting(p)
-	if err != nil {
-		return api.NamedProfile{}, err
-	}
-	_, err = h.decide(r.Context(), func(cmd *ledger.Command) error {
-		h.restOn(cmd, setting.Name)
+	_, err = h.decide(r.Context(), func(cmd *ledger.Command) (err error) {
+		if onlyPrepares(definition) {
+			p, err = h.profileToPrepare(r.PathValue("name"))
+			if err != nil {
+				return err
+			}
+		}
+		setting, err := importer.ProfileSetting(profile.Definition{Profile: p, Prepare: forms})
+		if err != nil {
+			return err
+		}
+		cmd.AfterUpgrade = forms != nil
+		h.Ledger.RestOn(cmd, setting.Name)
 		_, exists := h.Ledger.Setting(setting.Name)
 		if !exists && !h.restOnRoom(cmd, ledger.ProfilePrefix, maxProfiles, anySetting) {
 			return refusal(http.StatusConflict, "a cluster can have %d profiles: delete one first", maxProfiles)
@@ -100,7 +116,7 @@ func (h *profileHandler) setProfile(r *http.Request, definition api.ProfileDefin
 
 func readProfile(name string, definition api.ProfileDefinition) (p profile.Profile, _ error) {
 	if name == profile.Standard {
-		return p, fmt.Errorf("%q stands for wick's own ladder: choose another name", name)
+		return p, fmt.Errorf("%q stands for wick's own ladder: choose another name, or set only what it prepares", name)
 	}
 	if err := profile.CheckName(name); err != nil {
 		return p, err
@@ -152,5 +168,5 @@ func (h *profileHandler) readOutdated(r *http.Request, im *importer.Import) erro
 	if err := im.ListOutdated(p); err != nil {
 		return err
 	}
-	return im.Hold(len(im.Rows), 0)
+	return fromImporter(im.Hold(len(im.Rows), 0))
 }

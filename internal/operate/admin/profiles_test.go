@@ -153,7 +153,7 @@ func TestAProfileReachesTheViewersOfAStagedTitleAndAirsNothingStaged(t *testing.
 		assert.Equal(t, 1, result.Replaced)
 		live, _, err := f.leader.Live("film")
 		require.NoError(t, err)
-		assert.Equal(t, "first", live.Plan.Source.Fingerprint)
+		assert.Equal(t, "first,film.mp4", live.Plan.Source.Fingerprint)
 		assert.Len(t, live.Plan.Tracks(), 1, "one rung, and no staged subtitles")
 		for _, name := range hidden {
 			track, _, err := f.leader.Title(media.TitleID(name))

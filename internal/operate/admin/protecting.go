@@ -4,11 +4,11 @@ import (
 	"context"
 	"net/http"
 
+	"github.com/wick-cluster/wick/internal/catalog"
+	"github.com/wick-cluster/wick/internal/catalog/protect"
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/media"
-	"github.com/wick-cluster/wick/internal/operate/admin/protect"
 	"github.com/wick-cluster/wick/internal/operate/api"
-	"github.com/wick-cluster/wick/internal/operate/catalog"
 )
 
 var unprotecting = bulkChange{verb: "unprotect", maxTitles: catalog.MaxTitles, needsPlace: true}
@@ -46,7 +46,7 @@ func (h *changeHandler) protectTitles(r *http.Request, asked api.ProtectRequest)
 			reply.Kept++
 		}
 	}
-	return reply, nil
+	return reply, h.takedowns.checkDoubles(ctx, wholeTitles(asked.IDs)...)
 }
 
 // editWithKeys makes edits, and in the same step protects their titles, unless the request is nil.

@@ -14,11 +14,11 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/wick-cluster/wick/internal/catalog/cpix"
+	"github.com/wick-cluster/wick/internal/catalog/cpix/cpixtest"
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/media"
 	"github.com/wick-cluster/wick/internal/operate/api"
-	"github.com/wick-cluster/wick/internal/operate/cpix"
-	"github.com/wick-cluster/wick/internal/operate/cpix/cpixtest"
 	"github.com/wick-cluster/wick/internal/serve/drm"
 )
 
@@ -32,7 +32,13 @@ func keyNamed(secret string) api.GivenKey {
 var (
 	firstKey  = api.Protect{Keys: []api.GivenKey{keyNamed("the first secret")}}
 	secondKey = api.Protect{Keys: []api.GivenKey{keyNamed("a further secret")}}
+	withUHD   = api.Protect{Keys: []api.GivenKey{firstKey.Keys[0], forTracks("uhd", keyNamed("secret of 2160p!"))}}
 )
+
+func forTracks(tracks string, key api.GivenKey) api.GivenKey {
+	key.Tracks = tracks
+	return key
+}
 
 // secretOf is empty for a clear title.
 func (f *follower) secretOf(t *testing.T, id media.TitleID) string {
@@ -102,10 +108,10 @@ func TestAKeyServerIsAskedOnceUnlessNewKeysAreWanted(t *testing.T) {
 	for range 2 {
 		require.NoError(t, f.client.Protect(t.Context(), []string{"a"}, how))
 	}
-	require.Len(t, server.Keys(), 3)
+	require.Len(t, server.Keys(), 4)
 	how.CPIX.NewKeys = true
 	require.NoError(t, f.client.Protect(t.Context(), []string{"a"}, how))
-	assert.Equal(t, string(server.Keys()[5].Secret[:]), f.secretOf(t, "a"))
+	assert.Equal(t, string(server.Keys()[6].Secret[:]), f.secretOf(t, "a"))
 }
 
 func TestAKeyServerIsAskedAgainForAnotherAccountButNotForAnotherPassword(t *testing.T) {
@@ -166,7 +172,7 @@ func TestABadRequestToProtectChangesNothing(t *testing.T) {
 		"two keys for all":     keys(good, secondKey.Keys[0]),
 		"have one key id":      keys(good, api.GivenKey{Tracks: "hd", KID: good.KID, Key: secondKey.Keys[0].Key}),
 		"no key for audio":     keys(api.GivenKey{Tracks: "hd", KID: good.KID, Key: good.Key}),
-		"audio, sd or hd":      keys(api.GivenKey{Tracks: good.Key}),
+		"sd, hd or uhd":        keys(api.GivenKey{Tracks: good.Key}),
 		"cbcs, cenc or both":   {Keys: firstKey.Keys, Scheme: "cens"},
 		"fairplay can't play":  {Keys: firstKey.Keys, Scheme: "cenc", Systems: []string{"fairplay"}},
 		"a key system must be": {Keys: firstKey.Keys, Systems: []string{"marlin"}},
@@ -189,7 +195,9 @@ func TestNoRestoreLiftsProtection(t *testing.T) {
 	lost.mustImport(t, twoTitles)
 	require.NoError(t, lost.client.Unprotect(t.Context(), []string{"a"}))
 	older := lost.backUp(t)
-	require.NoError(t, lost.client.Protect(t.Context(), []string{"a"}, firstKey))
+	require.NoError(t, lost.client.Protect(t.Context(), []string{"a"}, withUHD))
+	keys := lost.mustTitle(t, "a").Keys
+	require.Len(t, keys, 4)
 	newer, note := lost.backUp(t), lost.takeNote(t)
 	restore := func(backup api.Content) func(*follower) {
 		return func(f *follower) {
@@ -211,6 +219,7 @@ func TestNoRestoreLiftsProtection(t *testing.T) {
 			step(next)
 		}
 		assert.Equal(t, "the first secret", next.secretOf(t, "a"), name)
+		assert.Equal(t, keys, next.mustTitle(t, "a").Keys, name)
 		assert.Empty(t, next.secretOf(t, "b"), name)
 	}
 
@@ -247,8 +256,7 @@ func TestNeitherTheLogNorABackupShowsAKey(t *testing.T) {
 func TestNewKeysClassARungByItsPicture(t *testing.T) {
 	f := newFollower(t)
 	f.mustImport(t, twoTitles)
-	hd := keyNamed("a further secret")
-	hd.Tracks = "hd"
+	hd := forTracks("hd", secondKey.Keys[0])
 	protect := func() media.Protection {
 		require.NoError(t, f.client.Protect(t.Context(), []string{"a"}, api.Protect{Keys: []api.GivenKey{firstKey.Keys[0], hd}}))
 		return f.availability(t, "a").Protection
@@ -265,6 +273,56 @@ func TestNewKeysClassARungByItsPicture(t *testing.T) {
 	older := drm.NewSet(set.Scheme, set.Keys)
 	assert.Same(t, set.Keys[drm.HD], older.KeyOf(media.R1080, pal), "its URLs keep their bytes")
 	assert.NotEqual(t, older.Tag, set.Tag)
+}
+
+func TestGivenKeysHaveOneForUHDOnlyIfItDiffersFromHD(t *testing.T) {
+	f := newFollower(t)
+	f.mustImport(t, twoTitles)
+	protect := func(keys ...api.GivenKey) media.Protection {
+		require.NoError(t, f.client.Protect(t.Context(), []string{"a"}, api.Protect{Keys: keys}))
+		return f.availability(t, "a").Protection
+	}
+	general, hd := firstKey.Keys[0], forTracks("hd", secondKey.Keys[0])
+	shared := protect(general, hd)
+	assert.Len(t, f.mustTitle(t, "a").Keys, 3)
+	assert.Equal(t, shared, protect(general, hd, forTracks("uhd", hd)))
+
+	own := protect(general, hd, withUHD.Keys[1])
+	assert.NotEqual(t, shared, own)
+	assert.Equal(t, own, protect(general, hd, withUHD.Keys[1]), "a repeat")
+	listed := f.mustTitle(t, "a").Keys[3]
+	assert.Equal(t, []string{"uhd", withUHD.Keys[1].KID}, []string{listed.Tracks, listed.KID})
+}
+
+func TestThreeKeysFromAKeyServerStayUntilNewOnesAreWanted(t *testing.T) {
+	f := newFollower(t)
+	f.mustImport(t, twoTitles)
+	var asked []cpix.UsageRule
+	how := keyServer(t, &cpixtest.Server{Spoil: func(d *cpix.Document) { asked = d.Rules }})
+	protect := func() { require.NoError(t, f.client.Protect(t.Context(), []string{"a"}, how)) }
+	protect()
+
+	// The last release stored the same, but for the fourth key.
+	vault := drm.NewVault(f.leader)
+	keys, err := vault.Unwrap(f.availability(t, "a").Protection)
+	require.NoError(t, err)
+	delete(keys.Sets[0].Keys, drm.UHD)
+	keys.Sets[0] = drm.NewSet(keys.Sets[0].Scheme, keys.Sets[0].Keys).ClassedBySize()
+	older, err := vault.Wrap(keys)
+	require.NoError(t, err)
+	_, err = f.Commit(t.Context(), ledger.Command{Since: f.leader.Applied(), Edits: []ledger.Edit{{ID: "a", Protection: &older}}})
+	require.NoError(t, err)
+
+	protect()
+	how.CPIX.URL += "?token=rotated"
+	protect()
+	assert.Equal(t, older, f.availability(t, "a").Protection)
+	require.Len(t, asked, 3, "the account is confirmed as the keys were asked for")
+	assert.Zero(t, asked[2].Video.MaxPixels)
+
+	how.CPIX.NewKeys = true
+	protect()
+	assert.Len(t, f.mustTitle(t, "a").Keys, 4)
 }
 
 // newVendor has two accounts. The secrets "trial" and "rotated" lead to one, and "live" to the other.

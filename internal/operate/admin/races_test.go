@@ -50,6 +50,7 @@ var titleRacers = []racer{
 	{"POST /catalog/promote", aFilm},
 	{"POST /catalog/discard", bothFilms},
 	{"POST /warm", `{"ids": ["film", "plain"]}`},
+	{"POST /warm/prepared", aFilm},
 	{"POST /warm/cancel", aFilm},
 	{"POST /titles/film/tracks", `{"source": "/library/it.srt", "language": "it"}`},
 	{"POST /titles/film/tracks", `{"source": "/moved/de.srt", "language": "de"}`},
@@ -61,9 +62,13 @@ var titleRacers = []racer{
 var settingRacers = []racer{
 	{"PUT /profiles/tv", `{"rungs": ["360p"]}`},
 	{"PUT /profiles/tv", `{"rungs": ["1080p"]}`},
+	{"PUT /profiles/tv", `{"prepare": "av1"}`},
 	{"DELETE /profiles/tv", ""},
 	{"PUT /read-lease", `{"length": 5}`},
 	{"PUT /read-lease", `{"length": 3600}`},
+	{"PUT /config/signed", `{"value": ["on"]}`},
+	{"PUT /config/public", `{"value": ["on"]}`},
+	{"DELETE /config/signed", ""},
 	{"POST /prewarm/pause", ""},
 	{"POST /prewarm/resume", ""},
 	{"POST /webhooks/new", `{"url": "https://cms.example/new"}`},
@@ -77,8 +82,10 @@ var racedElsewhere = map[*api.Operation]string{
 	api.RotateKeys.Operation: "contraries", api.RotateToken.Operation: "contraries",
 	api.StartImport.Operation: "it is POST /catalog, in the background",
 	api.AddNode.Operation:     "package roster", api.RemoveNode.Operation: "package roster",
-	api.DrainNode.Operation: "package roster", api.UndrainNode.Operation: "package roster",
-	api.TrustAuthority.Operation: "nowhere: it only adds to a set", api.KeepAuthority.Operation: "nowhere: it needs nodes with a new secret",
+	api.RevokeSubjects.Operation: "nowhere: it only adds to a set",
+	api.SetZones.Operation:       "package roster",
+	api.DrainNode.Operation:      "package roster", api.UndrainNode.Operation: "package roster",
+	api.BeginRotation.Operation: "nowhere: it only adds to a set", api.FinishRotation.Operation: "nowhere: it needs nodes with a new secret",
 }
 
 func TestEveryKindOfChangeIsRaced(t *testing.T) {
@@ -236,7 +243,7 @@ func TestALateChangeWithAPlaceDoesWhatItsAnswerSays(t *testing.T) {
 				want := maps.Clone(before)
 				for _, name := range alone.changesFrom(start) {
 					id, value, ofTitle := strings.Cut(name, " ")
-					if pinned, isPin := strings.CutPrefix(name, ledger.WarmPrefix); isPin {
+					if pinned, isPin := strings.CutPrefix(strings.Replace(name, ledger.WarmPreparedPrefix, ledger.WarmPrefix, 1), ledger.WarmPrefix); isPin {
 						id, ofTitle = string(media.TitleID(pinned).Base()), true
 					}
 					named := strings.Contains(reply.Body.String(), `"`+id+`"`)
@@ -265,9 +272,10 @@ func TestALateChangeWithNoPlaceIsMadeWholeOrNotAtAll(t *testing.T) {
 		reply := r.overtake("", late, early)
 		got, about := r.facts(), fmt.Sprintf("%v, after %v, got %d %s", late, early, reply.Code, reply.Body)
 		switch {
+		case strings.Contains(reply.Body.String(), `"overtaken"`): // an import names what it left alone
+			assert.Equal(t, http.StatusPreconditionFailed, reply.Code, about)
 		case reply.Code != http.StatusOK:
 			assert.Equal(t, r.inTurn(early), got, about)
-		case strings.Contains(reply.Body.String(), `"overtaken"`): // an import names what it left alone
 		case !maps.Equal(got, r.inTurn(late, early)):
 			assert.Equal(t, r.inTurn(early, late), got, about)
 		}

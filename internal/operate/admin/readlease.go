@@ -5,7 +5,6 @@ import (
 	"net/http"
 	"time"
 
-	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/ledger/readlease"
 	"github.com/wick-cluster/wick/internal/operate/api"
@@ -34,7 +33,7 @@ func (h *leaseHandler) setReadLeaseLength(r *http.Request, req api.ReadLease) (a
 	}
 	var next readlease.Length
 	_, err := h.decide(r.Context(), func(cmd *ledger.Command) error {
-		h.restOn(cmd, next.Setting().Name)
+		h.Ledger.RestOn(cmd, next.Setting().Name)
 		next = readlease.LengthIn(h.Ledger).ChangedTo(time.Duration(req.Length * float64(time.Second)))
 		cmd.Settings = append(cmd.Settings, next.Setting())
 		return nil
@@ -44,7 +43,7 @@ func (h *leaseHandler) setReadLeaseLength(r *http.Request, req api.ReadLease) (a
 	}
 	h.Log.Info("read lease changed", "seconds", req.Length)
 	if next.Outstanding == 0 {
-		_ = h.takedowns.merger.writeDisks(r.Context()) // so that a recovery finds the length; each node keeps trying
+		_ = h.takedowns.merger.WriteDisks(r.Context()) // so that a recovery finds the length; each node keeps trying
 		h.ReadLease.AwaitLongerLeases(r.Context())
 		return req, nil
 	}
@@ -56,7 +55,7 @@ func (h *leaseHandler) setReadLeaseLength(r *http.Request, req api.ReadLease) (a
 
 // finishReduction takes the second step of a reduction, once no node holds a longer lease.
 func (h *leaseHandler) finishReduction(ctx context.Context, begun readlease.Length) error {
-	if _, err := h.takedowns.awaitTakedown(ctx); err != nil {
+	if err := h.takedowns.awaitTakedown(ctx); err != nil {
 		return err
 	}
 	// If the length has been changed again, the condition fails, and that change takes the second step itself.
@@ -79,8 +78,7 @@ func (h *leaseHandler) finishReductions(ctx context.Context) {
 
 func (h *leaseHandler) finishAnyReduction(ctx context.Context) error {
 	length := readlease.LengthIn(h.Ledger)
-	mayRecur := length.Reduction == "" && !h.Ledger.Has(member.Version9) // older nodes give their first steps no name
-	if length.Outstanding == 0 || mayRecur {
+	if length.Outstanding == 0 {
 		return nil
 	}
 	return h.finishReduction(ctx, length)

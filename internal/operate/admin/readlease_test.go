@@ -8,8 +8,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/wick-cluster/wick/internal/cluster/member"
-	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/ledger/readlease"
 )
 
@@ -19,10 +17,10 @@ type eventfulWait struct {
 	next func() error
 }
 
-func (w *eventfulWait) AwaitTakedown(ctx context.Context) ([]member.ID, error) {
+func (w *eventfulWait) AwaitTakedown(ctx context.Context) error {
 	if wait := w.next; wait != nil {
 		w.next = nil
-		return nil, wait()
+		return wait()
 	}
 	return w.follower.AwaitTakedown(ctx)
 }
@@ -55,7 +53,7 @@ func TestTheCoordinatorFinishesAReductionOfTheLeaseThatWasAbandoned(t *testing.T
 	w.beginsToShortenLease(t)
 	require.Equal(t, readlease.DefaultLength, readlease.LengthIn(w.leader).Longest())
 
-	w.handler.Self = 1
+	w.handler.Self, w.handler.merger.Self = 1, 1
 	ctx, stop := context.WithCancel(t.Context())
 	stopped := make(chan struct{})
 	go func() {
@@ -68,23 +66,4 @@ func TestTheCoordinatorFinishesAReductionOfTheLeaseThatWasAbandoned(t *testing.T
 	}()
 	require.Eventually(t, func() bool { return readlease.LengthIn(w.leader).Longest() == 5*time.Second }, 20*time.Second, 10*time.Millisecond)
 	require.Positive(t, w.takedowns.Load(), "it waits for the longer leases first")
-}
-
-func TestTheCoordinatorTakesNoReductionOfAnOlderNodeForAnEarlierOne(t *testing.T) {
-	first := ledger.Command{}.Encode()
-	first[2] = byte(member.Version8)
-	w := &eventfulWait{follower: newFollowerFrom(t, first)}
-	w.handler.ReadLease = w
-	nameless := readlease.Length{Current: 5 * time.Second, Outstanding: readlease.DefaultLength}
-	setByOlderNode := func(length readlease.Length) { w.sets(t, ledger.ReadLease, string(length.Setting().Value)) }
-	setByOlderNode(nameless)
-	require.NoError(t, w.Barrier(t.Context()))
-	w.next = func() error {
-		setByOlderNode(readlease.Length{Current: readlease.DefaultLength})
-		setByOlderNode(nameless)
-		return nil
-	}
-	require.NoError(t, w.handler.leases.finishAnyReduction(t.Context()))
-	require.Equal(t, member.Version8, w.leader.Version())
-	require.Equal(t, nameless, readlease.LengthIn(w.leader))
 }

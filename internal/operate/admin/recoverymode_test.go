@@ -20,7 +20,7 @@ import (
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/media"
 	"github.com/wick-cluster/wick/internal/operate/api"
-	"github.com/wick-cluster/wick/internal/storage/decisions"
+	"github.com/wick-cluster/wick/internal/recovery/decisions"
 )
 
 // An https URL reaches the plain server, as it would through a proxy that ends TLS.
@@ -197,7 +197,7 @@ func TestANoteOutlastsLedgersThatReturnFromSnapshots(t *testing.T) {
 	disk := lost.takeNote(t)
 
 	f := lost.successor(t, snapshot)
-	f.handler.Decisions = decisions.Open(disk.Clone(), 1)
+	f.useDisk(decisions.Open(disk.Clone(), 1))
 	_, err := f.holder().Restore(t.Context(), backup)
 	require.NoError(t, err)
 	require.NotEqual(t, api.Available, f.mustTitle(t, "a").State)

@@ -14,8 +14,8 @@ import (
 	"strings"
 	"unicode/utf8"
 
+	"github.com/wick-cluster/wick/internal/catalog"
 	"github.com/wick-cluster/wick/internal/operate/api"
-	"github.com/wick-cluster/wick/internal/operate/catalog"
 )
 
 const (
@@ -98,7 +98,7 @@ func checkQuery(r *http.Request, known []api.Parameter) error {
 		if at < 0 {
 			return refusal(http.StatusBadRequest, "there is no parameter %.100q: this request takes %s", name, cmp.Or(strings.Join(names, ", "), "none"))
 		}
-		if len(values) > 1 {
+		if len(values) > 1 && known[at].Type != "array" {
 			return refusal(http.StatusBadRequest, "the parameter %q is given twice", name)
 		}
 		if err := checkValue(known[at], values[0]); err != nil {

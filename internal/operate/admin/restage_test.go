@@ -60,7 +60,7 @@ func TestNoStagedDeliveryBecomesTheLiveRevisionsFile(t *testing.T) {
 			s.copyAll("/live/", "/in/")
 			s.must(api.Catalog{}, sourceRow("a", "/live/a.mp4"))
 			deliver(s)
-			require.Greater(t, len(s.filesOf("a").Revisions), 1)
+			require.Equal(t, name != "with nothing new", len(s.filesOf("a").Revisions) > 1, "something is staged")
 			for _, file := range s.filesOf("a").Live.Plan.Sources() {
 				require.Contains(t, file.Location, "/live/")
 			}
@@ -110,9 +110,13 @@ func TestAStagedCopyThatMovesLeavesTheLiveRevisionItsOwnFiles(t *testing.T) {
 				s.must(api.Catalog{}, sourceRow("a", "/old/live/a.mp4"))
 				s.must(api.Catalog{Stage: true}, sourceRow("a", "/old/in/a.mp4"))
 				live := move(s)
-				files := s.filesOf("a")
-				require.Equal(t, live+"a.mp4", files.Live.Plan.Source.Location)
-				require.Equal(t, "/new/in/a.mp4", files.Revisions[0].Plan.Source.Location)
+				isStaged := sidecar == "/old/in/a.de.srt" // an unchanged copy only adds its location
+				require.Equal(t, isStaged, len(s.filesOf("a").Revisions) > 1)
+				if isStaged {
+					require.Equal(t, live+"a.mp4", s.locationsOf("a")[0])
+				}
+				require.True(t, s.filesOf("a").Revisions[0].Plan.Source.LiesAt("/new/in/a.mp4"))
+				require.Empty(t, s.lostTracks("a"))
 			})
 		}
 	}

@@ -16,10 +16,11 @@ import (
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/ledger/merge"
 	"github.com/wick-cluster/wick/internal/media"
-	"github.com/wick-cluster/wick/internal/operate/admin/backup"
 	"github.com/wick-cluster/wick/internal/operate/api"
-	"github.com/wick-cluster/wick/internal/storage/decisions"
-	"github.com/wick-cluster/wick/internal/storage/decisions/decisionstest"
+	"github.com/wick-cluster/wick/internal/recovery/backup"
+	"github.com/wick-cluster/wick/internal/recovery/decisions"
+	"github.com/wick-cluster/wick/internal/recovery/decisions/decisionstest"
+	"github.com/wick-cluster/wick/internal/recovery/merger"
 )
 
 // decides commits with a nonce, as a real node does, and so extends the trail.
@@ -55,8 +56,8 @@ func (f *follower) successor(t *testing.T, entries member.LogIndex) *follower {
 }
 
 func (f *follower) returnsWith(t *testing.T, disk *decisionstest.Store) {
-	f.handler.Decisions = decisions.Open(disk.Clone(), 1)
-	require.NoError(t, f.handler.merger.mergeOwnDisk(t.Context()))
+	f.useDisk(decisions.Open(disk.Clone(), 1))
+	require.NoError(t, f.handler.merger.MergeOwnDisk(t.Context()))
 	require.False(t, decisions.Open(disk, 1).Unmerged(f.local))
 }
 
@@ -67,7 +68,7 @@ func (f *follower) availability(t *testing.T, id media.TitleID) media.Availabili
 }
 
 func (f *follower) tokens(t *testing.T, method, name string) {
-	require.NoError(t, f.client.Call(t.Context(), method, "/api/v1/tokens/"+name, nil, nil))
+	f.mustSend(t, method+" /tokens/"+name, "")
 }
 
 func (f *follower) hasToken(name string) bool {
@@ -287,18 +288,18 @@ func TestALargeFileWaitsForAnotherNodesTurnAndThenSendsOnlyWhatIsLeft(t *testing
 	}
 	lost.mustImport(t, csv)
 	disk, f := lost.takeNote(t), lost.successor(t, 1)
-	f.mustCommit(t, ledger.Command{Settings: []ledger.Setting{{Name: diskTurn, Value: []byte("n1 1")}}})
-	f.handler.Decisions = decisions.Open(disk.Clone(), 1)
+	f.mustCommit(t, ledger.Command{Settings: []ledger.Setting{{Name: merger.TurnSetting, Value: []byte("n1 1")}}})
+	f.useDisk(decisions.Open(disk.Clone(), 1))
 	before, merged := f.leader.Applied(), make(chan error)
-	go func() { merged <- f.handler.merger.mergeOwnDisk(t.Context()) }()
-	require.Never(t, func() bool { return f.leader.Applied() != before }, 2*diskRetry, time.Millisecond)
+	go func() { merged <- f.handler.merger.MergeOwnDisk(t.Context()) }()
+	require.Never(t, func() bool { return f.leader.Applied() != before }, 500*time.Millisecond, time.Millisecond)
 
 	require.NoError(t, decisions.Open(disk, 1).MergeInto(f.leader, func(source merge.Source, _ bool) error { // as n1 would
 		plan, err := backup.Compare(f.leader, source)
 		var cmd ledger.Command
 		plan.Stage(&cmd, nil)
 		f.mustCommit(t, cmd)
-		f.mustCommit(t, ledger.Command{Settings: []ledger.Setting{{Name: diskTurn}}})
+		f.mustCommit(t, ledger.Command{Settings: []ledger.Setting{{Name: merger.TurnSetting}}})
 		return err
 	}))
 	require.NoError(t, f.Barrier(t.Context()))

@@ -2,11 +2,13 @@ package admin
 
 import (
 	"cmp"
+	"context"
 	"net/http"
 	"net/http/pprof"
 
-	"github.com/wick-cluster/wick/internal/operate/admin/importer"
-	"github.com/wick-cluster/wick/internal/operate/admin/owners"
+	"github.com/wick-cluster/wick/internal/catalog/importer"
+	"github.com/wick-cluster/wick/internal/catalog/owners"
+	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/operate/api"
 	"github.com/wick-cluster/wick/internal/serve/drm"
 )
@@ -26,10 +28,10 @@ type handlers struct {
 	monitor   *statusHandler
 	members   *nodeHandler
 	leases    *leaseHandler
+	settings  *settingHandler
 	backups   *backupHandler
 	recovery  *recoveryHandler
 
-	merger    *merger
 	takedowns *takedowns
 }
 
@@ -38,28 +40,35 @@ func newHandlers(d *decider) (h handlers) {
 	keys := &contentKeys{decider: d, vault: vault}
 	h.catalog = &titleHandler{view: d.view, vault: vault}
 	h.signer = &signingHandler{decider: d, catalog: h.catalog}
-	h.merger = &merger{decider: d, signer: h.signer, callPeer: d.Net.Call}
-	h.takedowns = &takedowns{view: d.view, merger: h.merger}
+	d.merger = d.newMerger(h.signer)
+	files := owners.NewIndex(d.Ledger)
+	h.takedowns = &takedowns{view: d.view, merger: d.merger, files: files}
 
 	h.ladders = &profileHandler{decider: d}
 	h.importing = &importHandler{decider: d, contentKeys: keys, ladders: h.ladders, takedowns: h.takedowns}
-	files := owners.NewIndex(d.Ledger)
 	h.importing.importer = &importer.Importer{
 		Ledger: d.Ledger, Profile: d.Cluster.Profile, Sources: d.Sources, Owners: files, ProbeTracks: d.ProbeTracks,
-		Current: d.mayImport, Commit: d.commit, NeedPlace: d.needPlace, KeysFor: keys.keysFor, HasKeys: keys.hasKeys,
+		NeedPlace: d.needPlace, KeysFor: keys.keysFor, HasKeys: keys.hasKeys,
+		Current: func(ctx context.Context) error { return forImporter(d.mayImport(ctx)) },
+		Commit: func(ctx context.Context, cmd ledger.Command) (*ledger.Result, error) {
+			result, err := d.commit(ctx, cmd)
+			return result, forImporter(err)
+		},
 	}
 	h.changes = &changeHandler{decider: d, catalog: h.catalog, contentKeys: keys, importing: h.importing, takedowns: h.takedowns}
 	h.tracks = &trackHandler{decider: d, catalog: h.catalog}
 	h.leftovers = &deletionHandler{decider: d}
 
 	h.tokens = &tokenHandler{decider: d, takedowns: h.takedowns}
-	h.secrets = &secretHandler{decider: d, signer: h.signer, tokens: h.tokens, takedowns: h.takedowns}
+	machines := &machineFiles{view: d.view, callPeer: d.Net.Call}
+	h.secrets = &secretHandler{decider: d, files: machines, signer: h.signer, tokens: h.tokens, takedowns: h.takedowns}
 	h.webhooks = &webhookHandler{decider: d}
-	h.monitor = &statusHandler{view: d.view, leftovers: h.leftovers, files: files}
-	h.members = &nodeHandler{decider: d, signer: h.signer, merger: h.merger}
+	h.monitor = &statusHandler{view: d.view, machines: machines, leftovers: h.leftovers, files: files}
+	h.members = &nodeHandler{decider: d, signer: h.signer}
 	h.leases = &leaseHandler{decider: d, takedowns: h.takedowns}
-	h.backups = &backupHandler{decider: d, merger: h.merger, takedowns: h.takedowns}
-	h.recovery = &recoveryHandler{decider: d, merger: h.merger}
+	h.settings = &settingHandler{decider: d}
+	h.backups = &backupHandler{decider: d, takedowns: h.takedowns, restoring: make(chan struct{}, 1)}
+	h.recovery = &recoveryHandler{decider: d}
 	return h
 }
 
@@ -76,14 +85,16 @@ func (h *Handler) routeTitles() {
 	h.route(api.PutTitle.Operation, changes.putTitle)
 	h.route(api.PatchTitle.Operation, changes.putTitle)
 	serve(h, api.DeleteTitle, changes.deleteOne)
-	serveBody(h, api.DeleteTitles, changes.forEach(deleting, changes.deleteTitle))
-	serveBody(h, api.WithdrawTitles, changes.forEach(withdrawing, changes.withdraw(true)))
+	serveBody(h, api.DeleteTitles, h.takedowns.namingDoubles(changes.forEach(deleting, changes.deleteTitle)))
+	serveBody(h, api.WithdrawTitles, h.takedowns.namingDoubles(changes.forEach(withdrawing, changes.withdraw(true))))
 	serveBody(h, api.ReleaseTitles, changes.forEach(releasing, changes.withdraw(false)))
 	serveBody(h, api.ProtectTitles, changes.protectTitles)
 	serveBody(h, api.UnprotectTitles, changes.forEach(unprotecting, changes.unprotect))
 	serveBody(h, api.PromoteTitles, changes.forEach(promoting, changes.promote))
 	serveBody(h, api.DiscardStaged, changes.forEach(discarding, changes.discard))
+	serveBody(h, api.PruneTitles, changes.prune)
 	serveBody(h, api.WarmTitles, changes.forEach(pinning, changes.pin))
+	serveBody(h, api.PrepareTitles, changes.pinPrepared)
 	serveBody(h, api.UnpinTitles, changes.forEach(unpinning, changes.unpin))
 
 	serveBody(h, api.AddTrack, h.tracks.addTrack)
@@ -108,6 +119,7 @@ func (h *Handler) routeTitles() {
 func (h *Handler) routeCredentials() {
 	serveBody(h, api.SignTitle, h.signer.sign)
 	serve(h, api.SignForThisNode, h.signer.preview)
+	serveBody(h, api.RevokeSubjects, h.signer.revokeSubjects)
 	serve(h, api.ListKeys, h.signer.keys)
 	serveBody(h, api.RotateKeys, h.signer.rotateKeys)
 
@@ -115,9 +127,8 @@ func (h *Handler) routeCredentials() {
 	serve(h, api.CreateToken, h.tokens.createToken)
 	serve(h, api.RevokeToken, h.tokens.revokeToken)
 	serveBody(h, api.RotateToken, h.tokens.rotateToken)
-	serveBody(h, api.TrustAuthority, h.secrets.trustAuthority)
-	serveBody(h, api.KeepAuthority, h.secrets.keepAuthority)
-	serveBody(h, api.LendTrust, h.secrets.lendTrust)
+	serveBody(h, api.BeginRotation, h.secrets.beginRotation)
+	serveBody(h, api.FinishRotation, h.secrets.finishRotation)
 }
 
 func (h *Handler) routeCluster() {
@@ -126,11 +137,13 @@ func (h *Handler) routeCluster() {
 	serve(h, api.GetNode, func(*http.Request) (api.Process, error) { return h.Process(), nil })
 	serve(h, api.ListWorkers, h.monitor.workers)
 	serve(h, api.GetStarts, h.monitor.starts)
+	serve(h, api.GetTraffic, h.monitor.traffic)
 	serve(h, api.GetStory, h.monitor.story)
 	serve(h, api.ListTroubledViewers, h.monitor.troubledViewers)
 
 	serveBody(h, api.AddNode, h.members.addNode)
 	serve(h, api.RemoveNode, h.members.removeNode)
+	serveBody(h, api.SetZones, h.members.setZones)
 	serve(h, api.DrainNode, h.members.changeNode(Roster.Drain))
 	serve(h, api.UndrainNode, h.members.changeNode(Roster.Undrain))
 	serve(h, api.ForgetLostFolders, h.leftovers.forgetLostFolders)
@@ -139,6 +152,9 @@ func (h *Handler) routeCluster() {
 	serve(h, api.ResumePrewarm, h.members.pausePrewarm(false))
 	serve(h, api.GetReadLease, h.leases.readLeaseLength)
 	serveBody(h, api.SetReadLease, h.leases.setReadLeaseLength)
+	serve(h, api.ListSettings, h.settings.list)
+	serveBody(h, api.SetSetting, h.settings.set)
+	serve(h, api.UnsetSetting, h.settings.unset)
 
 	h.route(api.GetBackup.Operation, h.backups.sendBackup)
 	h.route(api.RestoreBackup.Operation, h.backups.restoreBackup)
@@ -146,7 +162,9 @@ func (h *Handler) routeCluster() {
 	serveBody(h, api.FoundCluster, h.recovery.found)
 	serveBody(h, api.AcceptLoss, h.recovery.acceptLoss)
 	serveBody(h, api.RevokeOthers, h.recovery.revokeOthers)
+	serveBody(h, api.AccountForNodes, h.recovery.accountForNodes)
 	serve(h, api.Reopen, h.recovery.reopen)
+	serve(h, api.ServeAgain, h.recovery.serveAgain)
 
 	h.mux.Handle("GET /api/debug/pprof/", http.StripPrefix("/api", http.HandlerFunc(pprof.Index)))
 	h.mux.HandleFunc("GET /api/debug/pprof/profile", pprof.Profile)

@@ -8,14 +8,12 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/wick-cluster/wick/internal/known"
 	"github.com/wick-cluster/wick/internal/operate/api"
 )
 
-// An operator's row looks like a listing's if it has a name, and its id is that of its file.
 const (
-	datedHead  = "id,source,name,available_from\n"
-	scannedRow = "films-light,/library/films/light.mp4,light,\n"
+	datedHead  = "id,source,scanned_as,available_from\n"
+	scannedRow = "films-light,/library/films/light.mp4,films-light,\n"
 )
 
 func shelfWithLight(t *testing.T) *shelf {
@@ -23,8 +21,8 @@ func shelfWithLight(t *testing.T) *shelf {
 }
 
 func TestAListedRowYieldsToARestrictedRowThatLooksListedToo(t *testing.T) {
-	for _, name := range []string{"The Light", "light"} {
-		own := "light,/library/films/light.mp4," + name + ",2999-01-01\n"
+	for _, scannedAs := range []string{"", "films-light", "light"} {
+		own := "light,/library/films/light.mp4," + scannedAs + ",2999-01-01\n"
 		for _, rows := range []string{scannedRow + own, own + scannedRow} {
 			s := shelfWithLight(t)
 			result := s.must(api.Catalog{}, datedHead+rows)
@@ -42,7 +40,7 @@ func TestAListedRowYieldsToARestrictedRowThatLooksListedToo(t *testing.T) {
 		s := shelfWithLight(t)
 		s.must(api.Catalog{}, sourceRow("light", "/library/old.mp4"))
 		restrict(s, "light", "/library/old.mp4")
-		result := s.must(api.Catalog{Replace: true}, datedHead+scannedRow+"light,/library/films/light.mp4,The Light,\n")
+		result := s.must(api.Catalog{Replace: true}, datedHead+scannedRow+"light,/library/films/light.mp4,,\n")
 		assert.Equal(t, 1, result.Replaced, name)
 		assert.Empty(t, s.onAir(), name)
 	}
@@ -50,7 +48,7 @@ func TestAListedRowYieldsToARestrictedRowThatLooksListedToo(t *testing.T) {
 
 func TestAListedRowYieldsToARestrictedRowThatHasJustGoneIn(t *testing.T) {
 	s := shelfWithLight(t)
-	const own = "light,/library/films/light.mp4,The Light,2999-01-01\n"
+	const own = "light,/library/films/light.mp4,,2999-01-01\n"
 	s.onProbe.Store(new(func() { // as if its group had been committed first
 		_, err := s.try(api.Catalog{}, datedHead+own)
 		assert.NoError(t, err)
@@ -59,26 +57,18 @@ func TestAListedRowYieldsToARestrictedRowThatHasJustGoneIn(t *testing.T) {
 	require.Empty(t, s.onAir())
 }
 
-func TestTwoRowsThatLookListedShareAFileThatNeitherRestricts(t *testing.T) {
-	s := shelfWithLight(t)
-	const rows = datedHead + scannedRow + "light,/library/films/light.mp4,The Light,2001-01-01\n"
-	require.Equal(t, 2, s.must(api.Catalog{}, rows).Added)
-	require.Equal(t, 2, s.must(api.Catalog{}, rows).Unchanged)
-}
-
 // To an import, a file behind a link is a second file with the same content. A dry run has one group of rows.
 func TestAListedRowYieldsToARestrictedRowThatGoesThroughALink(t *testing.T) {
 	s := shelfWithLight(t)
 	s.copyAll("/films/", "/current/")
-	result := s.must(api.Catalog{DryRun: true}, datedHead+scannedRow+"cms,/library/current/light.mp4,The Light,2999-01-01\n")
-	known.Bug(t, `actual\s*: 2`, func(t require.TestingT) { require.Equal(t, 1, result.Added) })
+	result := s.must(api.Catalog{DryRun: true}, datedHead+scannedRow+"cms,/library/current/light.mp4,,2999-01-01\n")
+	require.Equal(t, 1, result.Added)
 }
 
 func TestAListedRowYieldsToARestrictedRowThatIsSkippedAsBad(t *testing.T) {
 	s := shelfWithLight(t)
-	s.must(api.Catalog{SkipBad: true}, datedHead+scannedRow+"cms,/library/films/light.mp4,The Light,01/03/2999\n")
-	onAir := s.onAir()
-	known.Bug(t, "Should be empty", func(t require.TestingT) { require.Empty(t, onAir) })
+	s.must(api.Catalog{SkipBad: true}, datedHead+scannedRow+"cms,/library/films/light.mp4,,01/03/2999\n")
+	require.Empty(t, s.onAir())
 }
 
 func TestAFilmIsFollowedToTheFormerPlaceOfARestrictedOne(t *testing.T) {
@@ -89,8 +79,5 @@ func TestAFilmIsFollowedToTheFormerPlaceOfARestrictedOne(t *testing.T) {
 	s.must(api.Catalog{}, s.scan("/library/"))
 	s.rename("/b.mp4", "/a.mp4")
 	s.must(api.Catalog{}, s.scan("/library/"))
-	found := s.mustTitle(t, "b").Source
-	s.must(api.Catalog{}, sourceRow("b", "/library/a.mp4"))
-	require.Equal(t, "/library/a.mp4", s.mustTitle(t, "b").Source, "a row with its id moves it")
-	known.Bug(t, "/library/b.mp4", func(t require.TestingT) { require.Equal(t, "/library/a.mp4", found) })
+	require.Equal(t, "/library/a.mp4", s.mustTitle(t, "b").Source)
 }

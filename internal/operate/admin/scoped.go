@@ -9,12 +9,14 @@ import (
 	"maps"
 	"net/http"
 	"slices"
+	"strconv"
 	"strings"
+	"time"
 
-	"github.com/wick-cluster/wick/internal/cluster/member"
+	"github.com/wick-cluster/wick/internal/catalog"
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/operate/api"
-	"github.com/wick-cluster/wick/internal/operate/catalog"
+	"github.com/wick-cluster/wick/internal/serve/signing"
 )
 
 // A named token has one role, and can do nothing else. It is its name, a dot and a random secret.
@@ -26,9 +28,8 @@ func namedSetting(role api.Role, name string) string { return tokenPrefix + stri
 
 // parseNamedSetting reads what namedSetting wrote.
 func parseNamedSetting(setting string) (role api.Role, name string, ok bool) {
-	rest, isToken := strings.CutPrefix(setting, tokenPrefix)
-	before, name, hasRole := strings.Cut(rest, "/")
-	return api.Role(before), name, isToken && hasRole
+	text, name, ok := ledger.ParseNamedToken(setting)
+	return api.Role(text), name, ok
 }
 
 func isNamedToken(setting ledger.Setting) bool {
@@ -67,6 +68,9 @@ func roleOf(l *ledger.Ledger, token string) api.Role {
 	return role
 }
 
+// IsEdge reports whether a token is good, and that of an edge function.
+func IsEdge(l *ledger.Ledger, token string) bool { return roleOf(l, token) == api.RoleEdge }
+
 // WorkerGrant checks a worker's token. The grant stands for that token in the worker's certificate, and is no secret.
 func WorkerGrant(l *ledger.Ledger, token string) (grant string, ok bool) {
 	name, _ := tokenName(token)
@@ -96,6 +100,8 @@ func (g *guard) checkRole(r *http.Request, role api.Role) error {
 		return refusal(http.StatusForbidden, "this token manages only titles")
 	case api.RoleSign:
 		return refusal(http.StatusForbidden, "this token only signs URLs")
+	case api.RoleEdge:
+		return refusal(http.StatusForbidden, "this token is only for the edge function")
 	default:
 		return refusal(http.StatusForbidden, `this token is only for "wick work"`)
 	}
@@ -129,7 +135,7 @@ func (h *tokenHandler) listTokens(r *http.Request) (api.NamedTokens, error) {
 // restOnName makes a command depend on which token has a name, and returns that token's role.
 func (h *tokenHandler) restOnName(cmd *ledger.Command, name string) api.Role {
 	for _, role := range api.Roles {
-		h.restOn(cmd, namedSetting(role, name))
+		h.Ledger.RestOn(cmd, namedSetting(role, name))
 	}
 	role, _ := findNamed(h.Ledger, name)
 	return role
@@ -140,18 +146,17 @@ func (h *tokenHandler) createToken(r *http.Request) (api.Token, error) {
 	if catalog.CheckID(name) != nil {
 		return api.Token{}, refusal(http.StatusBadRequest, "a token's name has 1 to %d of A-Z, a-z, 0-9, '-', '_' and '.'", catalog.MaxIDLength)
 	}
+	if err := h.needPlace(r.Context(), fmt.Sprintf("create the token %q", name)); err != nil {
+		return api.Token{}, err
+	}
 	role := cmp.Or(api.Role(r.URL.Query().Get("role")), api.RoleTitles)
 	token := name + "." + rand.Text()
 	if role == api.RoleWorker {
 		token = api.WorkerToken(token, h.Net.Authority())
 	}
-	arrived := h.Ledger.Applied()
 	result, err := h.decide(r.Context(), func(cmd *ledger.Command) error {
 		if h.restOnName(cmd, name) != "" {
 			return h.unlessRepeated(r.Context(), cmd, "", refusal(http.StatusConflict, "there is a token named %q already: revoke it first", name))
-		}
-		if err := h.refuseIfRevokedSince(arrived, name); err != nil && callerOf(r.Context()).place == 0 { // a place gets 412
-			return err
 		}
 		if !h.restOnRoom(cmd, tokenPrefix, maxNamedTokens, isNamedToken) {
 			return refusal(http.StatusConflict, "there are %d tokens already: revoke one first", maxNamedTokens)
@@ -169,32 +174,29 @@ func (h *tokenHandler) createToken(r *http.Request) (api.Token, error) {
 	return api.Token{Token: token}, nil
 }
 
-// refuseIfRevokedSince keeps a creation that was held up from undoing a revocation which came meanwhile.
-func (h *tokenHandler) refuseIfRevokedSince(arrived member.LogIndex, name string) error {
-	for _, role := range api.Roles {
-		decided, err := h.Ledger.Switched(namedSetting(role, name))
-		if err != nil {
-			return err
-		}
-		if decided > arrived {
-			return refusal(http.StatusConflict, "a token named %q was revoked meanwhile: create it again if it is still wanted", name)
-		}
-	}
-	return nil
-}
-
 func (h *tokenHandler) revokeToken(r *http.Request) (api.NamedTokens, error) {
 	name := r.PathValue("name")
-	_, err := h.decide(r.Context(), func(cmd *ledger.Command) error {
+	seconds, err := strconv.Atoi(cmp.Or(r.URL.Query().Get("grace"), "0"))
+	if err != nil {
+		return api.NamedTokens{}, refusal(http.StatusBadRequest, "the grace must be a whole number of seconds")
+	}
+	grace, err := signedLife("grace", float64(seconds))
+	if err != nil {
+		return api.NamedTokens{}, err
+	}
+	_, err = h.decide(r.Context(), func(cmd *ledger.Command) error {
 		role := h.restOnName(cmd, name)
 		if role == "" {
 			return h.unlessRepeated(r.Context(), cmd, "", refusal(http.StatusNotFound, "there is no token named %.100q", name))
 		}
 		cmd.Settings = append(cmd.Settings, ledger.Setting{Name: namedSetting(role, name)})
+		if _, hash := findNamed(h.Ledger, name); role == api.RoleSign {
+			cmd.Settings = append(cmd.Settings, signing.RevokeToken(signing.TokenIDOf(hash), time.Now(), grace))
+		}
 		return nil
 	})
 	if api.HasStatus(err, http.StatusNotFound) { // an earlier attempt may have revoked it, and been cut short while it waited
-		_, waitErr := h.takedowns.awaitTakedown(r.Context())
+		waitErr := h.takedowns.awaitTakedown(r.Context())
 		return api.NamedTokens{}, cmp.Or(waitErr, err)
 	}
 	if err != nil {

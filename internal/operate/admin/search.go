@@ -38,8 +38,9 @@ type searcher struct {
 }
 
 type searchEntry struct {
-	popularity float64
-	text       string // folded
+	popularity   float64
+	text         string // folded
+	availability media.Availability
 }
 
 func (s *searcher) search(r *http.Request) (api.Found, error) {
@@ -50,7 +51,7 @@ func (s *searcher) search(r *http.Request) (api.Found, error) {
 	if err := s.current(r); err != nil {
 		return api.Found{}, err
 	}
-	titles, matches, err := s.find(strings.TrimSpace(query))
+	titles, matches, err := s.find(strings.TrimSpace(query), r.URL.Query().Get("state"))
 	found := api.Found{Titles: []api.Title{}, Matches: matches}
 	for _, title := range titles {
 		found.Titles = append(found.Titles, describe(title))
@@ -58,13 +59,14 @@ func (s *searcher) search(r *http.Request) (api.Found, error) {
 	return found, err
 }
 
-// find gives the most popular titles that hold every word of the query, after one whose id it is.
-func (s *searcher) find(query string) (titles []*media.Title, matches int, err error) {
-	if query == "" {
+// find gives the most popular titles that hold every word of the query, after one whose id it is. An empty state
+// stands for all.
+func (s *searcher) find(query, state string) (titles []*media.Title, matches int, err error) {
+	if query == "" && state == "" {
 		titles, err = s.ledger.TitlesByPopularity(nil, searchResults)
 		return titles, s.ledger.TitleCount(), err
 	}
-	ids, matches, err := s.match(query)
+	ids, matches, err := s.match(query, state)
 	for _, id := range ids {
 		title, ok, err := s.ledger.Newest(id)
 		if err != nil {
@@ -77,7 +79,7 @@ func (s *searcher) find(query string) (titles []*media.Title, matches int, err e
 	return titles, matches, err
 }
 
-func (s *searcher) match(query string) (best []media.TitleID, matches int, err error) {
+func (s *searcher) match(query, state string) (best []media.TitleID, matches int, err error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if err := s.catchUp(); err != nil {
@@ -91,7 +93,11 @@ func (s *searcher) match(query string) (best []media.TitleID, matches int, err e
 	}
 	order := func(a, b media.TitleID) int { return cmp.Or(cmp.Compare(rank(b), rank(a)), cmp.Compare(a, b)) }
 	words := strings.Fields(fold(query))
+	now := time.Now()
 	for id, entry := range s.index {
+		if state != "" && api.StateOf(entry.availability, now) != state {
+			continue
+		}
 		if slices.ContainsFunc(words, func(word string) bool { return !strings.Contains(entry.text, word) }) {
 			continue
 		}
@@ -123,7 +129,7 @@ func (s *searcher) catchUp() error {
 			clear(s.index)
 		}
 		for _, title := range news.Titles {
-			s.index[title.ID.Base()] = searchEntry{title.Popularity, fold(string(title.ID.Base()) + " " + title.Name)}
+			s.index[title.ID.Base()] = searchEntry{title.Popularity, fold(string(title.ID.Base()) + " " + title.Name), title.Availability}
 		}
 		for _, id := range news.Gone {
 			delete(s.index, id)

@@ -3,6 +3,8 @@ package admin
 import (
 	"context"
 	"net/http"
+	"net/http/httptest"
+	"strings"
 	"sync/atomic"
 	"testing"
 
@@ -14,6 +16,7 @@ import (
 	"github.com/wick-cluster/wick/internal/media"
 	"github.com/wick-cluster/wick/internal/operate/api"
 	"github.com/wick-cluster/wick/internal/operate/clusterfile"
+	"github.com/wick-cluster/wick/internal/recovery/merger"
 )
 
 // sets decides a setting, or removes it if the value is empty.
@@ -39,7 +42,7 @@ func (f *follower) restores(t *testing.T, backup api.Content) api.RestoreResult 
 
 func TestEveryKindOfSettingIsRestoredByItsRule(t *testing.T) {
 	for _, kind := range ledger.SettingKinds {
-		if kind.Merge != ledger.RemovalWins && kind.Merge != ledger.NotMerged {
+		if kind.Merge != ledger.RemovalWins && kind.Merge != ledger.Stricter && kind.Merge != ledger.NotMerged {
 			continue // tokens, keys and the lease need real values, and have tests of their own
 		}
 		t.Run(kind.Prefix, func(t *testing.T) {
@@ -68,6 +71,10 @@ func TestEveryKindOfSettingIsRestoredByItsRule(t *testing.T) {
 				parted.sets(t, changed, "third")
 				parted.sets(t, removed, "third")
 				require.Len(t, parted.restores(t, newer).DisputedSettings, 2)
+				if kind.Merge == ledger.Stricter {
+					require.Equal(t, []string{kind.Strictest, kind.Strictest}, both(parted))
+					continue
+				}
 				require.Equal(t, []string{"third", ""}, both(parted))
 			}
 		})
@@ -76,11 +83,11 @@ func TestEveryKindOfSettingIsRestoredByItsRule(t *testing.T) {
 
 func TestARestoreLeavesAnAdminTokenIfTheBackupsCameFromAnEndedSecret(t *testing.T) {
 	lost := newFollower(t)
-	lost.sets(t, tokenSetting, string(tokenSalts{Current: "salt"}.setting().Value))
+	lost.sets(t, tokenSetting, string(jsonSetting(tokenSetting, tokenSalts{Current: "salt"}).Value))
 	next := lost.successor(t, 1)
 	lost.file.Shared, lost.client = true, api.New(lost.url, clusterfile.DerivedToken(lost.file.Secret, "salt"))
 	require.True(t, next.restores(t, lost.backUp(t)).NewToken)
-	tokens, err := next.handler.merger.adminTokens()
+	tokens, err := next.handler.adminTokens()
 	require.NoError(t, err)
 	require.NotEmpty(t, tokens.Sealed)
 }
@@ -140,11 +147,40 @@ func TestATakedownReturnsOnlyOnceTheOtherDisksHaveIt(t *testing.T) {
 	f := newFollower(t)
 	f.mustImport(t, oneFilm)
 	var written atomic.Bool
-	f.handler.merger.callPeer = f.handler.Net.Call
-	peer.HandleCall(f.peers.Net(1), writeDiskPath, func(context.Context, member.ID, struct{}) (struct{}, error) {
+	f.handler.merger.CallPeer = f.handler.Net.Call
+	peer.HandleCall(f.peers.Net(1), merger.WriteDiskPath, func(context.Context, member.ID, struct{}) (struct{}, error) {
 		written.Store(f.leader.Deleted("film"))
 		return struct{}{}, nil
 	})
 	require.NoError(t, f.client.Delete(t.Context(), theFilm))
 	require.True(t, written.Load())
+}
+
+func TestAnotherClustersBackupBringsNoSettings(t *testing.T) {
+	other, own := newFollower(t), newFollower(t)
+	_, err := other.client.SetSetting(t.Context(), "public", "on")
+	require.NoError(t, err)
+	own.restores(t, other.backUp(t))
+	require.False(t, own.handler.Settings().Access.Public)
+}
+
+func TestOnlyASettingThatClosesNeedsNoPlace(t *testing.T) {
+	f := newFollower(t)
+	for route, want := range map[racer]int{
+		{"PUT /config/signed", `{"value": ["on"]}`}:          http.StatusOK,
+		{"PUT /config/public", `{"value": ["off"]}`}:         http.StatusOK,
+		{"PUT /config/source-prefix", `{"value": ["none"]}`}: http.StatusOK,
+		{"PUT /config/signed", `{"value": ["off"]}`}:         http.StatusPreconditionRequired,
+		{"PUT /config/public", `{"value": ["on"]}`}:          http.StatusPreconditionRequired,
+		{"PUT /config/source-prefix", `{"value": ["/"]}`}:    http.StatusPreconditionRequired,
+		{"DELETE /config/signed", ""}:                        http.StatusPreconditionRequired,
+		{"PUT /config/signed", `{"value": ["maybe"]}`}:       http.StatusBadRequest,
+		{"PUT /config/signed", `{}`}:                         http.StatusBadRequest,
+		{"PUT /config/slots", `{"value": ["4"]}`}:            http.StatusNotFound,
+	} {
+		reply, waits := httptest.NewRecorder(), f.takedowns.Load()
+		f.handler.ServeHTTP(reply, f.request(t.Context(), route.route, strings.NewReader(route.body)))
+		require.Equal(t, want, reply.Code, route)
+		require.Equal(t, want == http.StatusOK, f.takedowns.Load() > waits, "whether %v waits for every node", route)
+	}
 }

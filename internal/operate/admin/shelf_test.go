@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"path"
@@ -12,14 +13,14 @@ import (
 	"github.com/cespare/xxhash/v2"
 	"github.com/stretchr/testify/require"
 
+	"github.com/wick-cluster/wick/internal/catalog"
 	"github.com/wick-cluster/wick/internal/encode"
 	"github.com/wick-cluster/wick/internal/encode/recipe"
-	"github.com/wick-cluster/wick/internal/encode/source"
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/media"
 	"github.com/wick-cluster/wick/internal/operate/admin/starts"
 	"github.com/wick-cluster/wick/internal/operate/api"
-	"github.com/wick-cluster/wick/internal/operate/catalog"
+	"github.com/wick-cluster/wick/internal/source"
 )
 
 // shelf is a follower whose sources are texts in a map, by location. Beside Film.mp4, a probe takes Film.LL.srt,
@@ -29,12 +30,14 @@ type shelf struct {
 	t     *testing.T
 	files map[string]string
 	notes []string // of every probe
+
+	oldRecipe int // the version that probes give, if that is not the newest
 }
 
 var shelfLanguages = []string{"de", "en", "es", "fr", "it"}
 
 func newShelf(t *testing.T, files map[string]string) *shelf {
-	s := &shelf{newFollower(t), t, files, nil}
+	s := &shelf{follower: newFollower(t), t: t, files: files}
 	s.handler.importing.importer.Sources = s
 	s.handler.importing.importer.ProbeTracks, s.handler.tracks.ProbeTracks = s.probeTracks, s.probeTracks
 	s.handler.monitor.Setbacks = func(context.Context) starts.Setbacks { return starts.Setbacks{} }
@@ -62,6 +65,12 @@ func (s *shelf) Glance(_ context.Context, location string, like *media.Source) e
 	return err
 }
 
+func (s *shelf) Identify(_ context.Context, location string) (media.FileID, error) {
+	record, err := s.record(location)
+	record.Digest = nil
+	return record.FileID(), err
+}
+
 func (s *shelf) Recognize(ctx context.Context, old *media.Source, location string, _ bool) (source.Recognition, error) {
 	record, _ := s.record(location) // Glance gives the error
 	return source.Recognition{Record: record}, s.Glance(ctx, location, old)
@@ -74,7 +83,7 @@ func (s *shelf) plan(location string, made recipe.Recipe, tracks []media.Track) 
 	}
 	plan := media.StandInPlan(time.Minute, media.StandIn{})
 	plan.Build, plan.StandIn, plan.Source, plan.Listed = s.build, nil, &record, tracks
-	made.Version = recipe.Version
+	made.Version = cmp.Or(s.oldRecipe, recipe.Version)
 	record.Recipe, err = made.Encode()
 	if err != nil {
 		return plan, err
@@ -90,7 +99,7 @@ func (s *shelf) ProbeWith(ctx context.Context, location string, options recipe.O
 		name := "." + language + ".srt"
 		if text, exists := s.files[source.Beside(location, name)]; exists {
 			tracks = append(tracks, media.Track{Rendition: media.Subtitles.Track(len(made.Subtitles)), Price: time.Second, Language: language})
-			made.Subtitles = append(made.Subtitles, recipe.Subtitles{Sidecar: name, Sum: xxhash.Sum64String(text)})
+			made.Subtitles = append(made.Subtitles, recipe.Subtitles{Sidecar: name, Sum: sumOf(text)})
 		}
 	}
 	plan, err := s.plan(location, made, tracks)
@@ -108,11 +117,13 @@ func (s *shelf) ProbeWith(ctx context.Context, location string, options recipe.O
 func (s *shelf) probeTracks(_ context.Context, _ *media.Plan, location string) (media.Plan, []string, error) {
 	made, kind := recipe.Recipe{AudioTracks: []recipe.Audio{{Feeds: []recipe.Feed{{}}}}}, media.Audio
 	if path.Ext(location) == ".srt" {
-		made, kind = recipe.Recipe{Subtitles: []recipe.Subtitles{{Sum: xxhash.Sum64String(s.files[location])}}}, media.Subtitles
+		made, kind = recipe.Recipe{Subtitles: []recipe.Subtitles{{Sum: sumOf(s.files[location])}}}, media.Subtitles
 	}
 	plan, err := s.plan(location, made, []media.Track{{Rendition: kind.Track(0), Price: time.Second}})
 	return plan, nil, err
 }
+
+func sumOf(text string) uint64 { return xxhash.Sum64String(text) }
 
 // sidecarSums has the sum of each sidecar that a plan lists, by location.
 func sidecarSums(plan *media.Plan) map[string]uint64 {
@@ -133,7 +144,7 @@ func (s *shelf) CheckSidecars(_ context.Context, title *media.Title, probed *med
 		return encode.Fault("it has other files of subtitles")
 	}
 	for location, sum := range sums {
-		if xxhash.Sum64String(s.files[location]) != sum {
+		if sumOf(s.files[location]) != sum {
 			return encode.Fault("no %s", location)
 		}
 	}
@@ -143,7 +154,7 @@ func (s *shelf) CheckSidecars(_ context.Context, title *media.Title, probed *med
 // scan lists a folder, whose name ends in a slash.
 func (s *shelf) scan(folder string) string {
 	below := slices.DeleteFunc(slices.Sorted(maps.Keys(s.files)), func(file string) bool { return !strings.HasPrefix(file, folder) })
-	listing, err := catalog.FromPrefix(folder, below)
+	listing, err := catalog.FromPrefix(folder, below, nil)
 	require.NoError(s.t, err)
 	return string(listing.CSV)
 }

@@ -32,7 +32,8 @@ type signingHandler struct {
 
 func (h *signingHandler) sign(r *http.Request, req api.SignRequest) (api.Signed, error) {
 	// A shop that passes on its customers' wishes must not be able to open what is under embargo.
-	if _, named := tokenName(bearer(r)); named && req.Preview {
+	_, named := tokenName(bearer(r))
+	if named && req.Preview {
 		return api.Signed{}, refusal(http.StatusForbidden, "only the admin token signs a preview, since that plays what is staged or under embargo")
 	}
 	ttl, badTTL := signedLife("ttl", req.TTL)
@@ -57,6 +58,12 @@ func (h *signingHandler) sign(r *http.Request, req api.SignRequest) (api.Signed,
 	terms, err := h.termsOf(r.Context(), req, title)
 	if err != nil {
 		return api.Signed{}, err
+	}
+	if err := h.addSubject(r, &terms, req.Subject); err != nil {
+		return api.Signed{}, err
+	}
+	if named && h.Ledger.Upgraded() { // a node of version 9 would refuse the URL
+		terms.Token = signing.TokenIDOf(hashOf(bearer(r)))
 	}
 	expires, err := h.withinGrace(r, signing.Expiry(time.Now(), ttl, window))
 	if err != nil {
@@ -108,6 +115,9 @@ func liveKeys(ring signing.Keyring, secrets bool) (reply api.Keys) {
 func (h *signingHandler) rotateKeys(r *http.Request, req api.RotateRequest) (api.Keys, error) {
 	grace, err := signedLife("grace", req.GraceOr(api.DefaultKeyGrace))
 	if err != nil {
+		return api.Keys{}, err
+	}
+	if err := h.needPlace(r.Context(), "retire the present signing keys"); err != nil {
 		return api.Keys{}, err
 	}
 	_, err = h.decide(r.Context(), func(cmd *ledger.Command) error { return h.addKeyRotation(cmd, grace) })

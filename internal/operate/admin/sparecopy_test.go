@@ -6,11 +6,10 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/wick-cluster/wick/internal/known"
 	"github.com/wick-cluster/wick/internal/operate/api"
 )
 
-func TestARenamedLibrarysTitleGoesToItsOwnFileAndNotToASpareCopy(t *testing.T) {
+func TestARenamedLibrarysTitleHasBothItsOwnFileAndASpareCopy(t *testing.T) {
 	for _, id := range []string{"films-a", "cms"} {
 		for _, spare := range []string{"backup/a.mp4", "upload/a.mp4", "films/a-copy.mp4", "backup/films/a.mp4"} {
 			for _, hasSubtitles := range []bool{true, false} {
@@ -21,20 +20,22 @@ func TestARenamedLibrarysTitleGoesToItsOwnFileAndNotToASpareCopy(t *testing.T) {
 				s.must(api.Catalog{}, sourceRow(id, "/old/films/a.mp4"))
 				s.files["/old/"+spare] = "film"
 				s.rename("/old/", "/new/")
-				assert.Equal(t, 1, s.must(api.Catalog{}, s.scan("/new/")).Updated, "%s beside %s", id, spare)
-				assert.Equal(t, "/new/films/a.mp4", s.filesOf(id).Live.Plan.Source.Location, "%s beside %s", id, spare)
+				assert.Zero(t, s.must(api.Catalog{}, s.scan("/new/")).Added, "%s beside %s", id, spare)
+				assert.ElementsMatch(t, []string{"/new/films/a.mp4", "/new/" + spare}, s.locationsOf(id), "%s beside %s", id, spare)
+				delete(s.files, "/new/"+spare)
+				assert.Empty(t, s.lostTracks(id), "%s beside %s", id, spare)
 			}
 		}
 	}
 }
 
-func TestALostTitleTakesACopyIfNoLikelierPathIsFreeAndHasItsFilm(t *testing.T) {
+func TestALostTitleIsFoundThoughAnotherHasAPathLikeItsOldOne(t *testing.T) {
 	for _, likelier := range []string{"another film", "film"} {
 		s := newShelf(t, map[string]string{"/old/films/a.mp4": "film", "/new/films/a.mp4": likelier})
 		s.must(api.Catalog{}, sourceRow("cms", "/old/films/a.mp4")+"other,/new/films/a.mp4\n")
 		s.rename("/old/films/", "/new/moved/")
 		s.must(api.Catalog{}, s.scan("/new/"))
-		assert.Equal(t, "/new/moved/a.mp4", s.filesOf("cms").Live.Plan.Source.Location, likelier)
+		assert.Contains(t, s.locationsOf("cms"), "/new/moved/a.mp4", likelier)
 	}
 }
 
@@ -44,7 +45,7 @@ func TestASpareCopyRefusesNoImportThoughItsPathIsAsLikely(t *testing.T) {
 	s.files["/library/backup/a.mp4"] = "film"
 	s.rename("/films/", "/cinema/")
 	_, err := s.try(api.Catalog{DryRun: true}, s.scan("/library/")) // in which neither row is committed first
-	known.Bug(t, "its subtitles are not at the new place", func(t require.TestingT) { require.NoError(t, err) })
+	require.NoError(t, err)
 }
 
 func TestATitleFollowsItsSubtitlesThoughABareCopysPathIsLikelier(t *testing.T) {
@@ -62,6 +63,6 @@ func TestAFilmWithNoSubtitlesIsFollowedIntoASubfolderThoughItHasACopy(t *testing
 	s.files["/library/backup/a.mp4"] = "film"
 	s.rename("/films/", "/films/drama/")
 	s.must(api.Catalog{}, s.scan("/library/"))
-	location := s.filesOf("films-a").Live.Plan.Source.Location
-	known.Bug(t, "/library/backup/a.mp4", func(t require.TestingT) { require.Equal(t, "/library/films/drama/a.mp4", location) })
+	delete(s.files, "/library/backup/a.mp4")
+	require.Empty(t, s.lostTracks("films-a"))
 }

@@ -5,7 +5,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/wick-cluster/wick/internal/known"
 	"github.com/wick-cluster/wick/internal/operate/api"
 )
 
@@ -21,7 +20,10 @@ func TestACopyThatIsAddedToAStagedRevisionLeavesTheLiveDubInItsPlace(t *testing.
 	require.Equal(t, own, liveDubAfterAdding(own))
 	s.must(api.Catalog{Stage: true}, sourceRow("a", "/incoming/a.mp4"))
 
-	place := liveDubAfterAdding(copied)
-	require.Equal(t, own, liveDubAfterAdding(own), "it can be moved back")
-	known.Bug(t, copied, func(t require.TestingT) { require.Equal(t, own, place) })
+	require.Equal(t, own, liveDubAfterAdding(copied))
+	for _, erased := range []string{own, copied} {
+		delete(s.files, erased)
+		require.Empty(t, s.lostTracks("a"), "without %s", erased)
+		s.files[erased] = "French"
+	}
 }

@@ -1,12 +1,10 @@
 package admin
 
 import (
-	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/wick-cluster/wick/internal/known"
 	"github.com/wick-cluster/wick/internal/media"
 	"github.com/wick-cluster/wick/internal/operate/api"
 )
@@ -20,7 +18,7 @@ func TestARenewedURLReachesTheLiveRevisionThoughAnotherIsStaged(t *testing.T) {
 		revisions := s.filesOf("a").Revisions
 		require.Len(t, revisions, 2)
 		for _, revision := range revisions {
-			require.Equal(t, url+"3", revision.Plan.Source.Location, revision.ID)
+			require.True(t, revision.Plan.Source.LiesAt(url+"3"), revision.ID)
 		}
 	}
 }
@@ -32,34 +30,33 @@ func TestARenewedURLReachesTheLiveRevisionThoughItsRowMakesARevision(t *testing.
 	s.must(api.Catalog{Replace: true, Reencode: true, Stage: true}, sourceRow("a", url+"2"))
 	require.Equal(t, url+"1", s.filesOf("a").Live.Plan.Source.Location, "a preview's URL may soon expire")
 	require.Equal(t, 1, s.must(api.Catalog{Replace: true, Reencode: true}, sourceRow("a", url+"3")).Replaced)
-	require.Equal(t, url+"3", s.filesOf("a").Live.Plan.Source.Location)
+	require.Contains(t, s.locationsOf("a"), url+"3")
 }
 
-// liveAfterStaging gives the live revision's query once a copy of its master is staged, and then imported by a third.
-func liveAfterStaging(t *testing.T, live, staged, third string) string {
+// requireAnyQueryWillDo stages a copy of the live master, and imports that by a third URL. Each must serve alone.
+func requireAnyQueryWillDo(t *testing.T, live, staged, third string) {
 	const url = "https://store/get?"
 	s := newShelf(t, map[string]string{url + live: "film", url + staged: "film", url + third: "film"})
 	s.must(api.Catalog{}, sourceRow("a", url+live))
 	s.must(api.Catalog{Replace: true, Reencode: true, Stage: true}, sourceRow("a", url+staged))
 	s.must(api.Catalog{}, sourceRow("a", url+third))
-	files := s.filesOf("a")
-	require.Equal(t, url+third, files.Revisions[0].Plan.Source.Location)
-	return strings.TrimPrefix(files.Live.Plan.Source.Location, url)
+	for _, only := range []string{live, staged, third} {
+		s.files = map[string]string{url + only: "film"}
+		require.Empty(t, s.lostTracks("a"), only)
+	}
 }
 
 func TestTheRenewalOfAStagedCopyLeavesTheLiveFileThatAQueryChooses(t *testing.T) {
 	for _, grant := range []string{"&sig=", "&token="} {
 		live, staged := "file=1"+grant, "file=2"+grant
-		require.Equal(t, live+"a", liveAfterStaging(t, live+"a", staged+"b", staged+"c"))
-		require.Equal(t, live+"c", liveAfterStaging(t, live+"a", staged+"b", live+"c"))
+		requireAnyQueryWillDo(t, live+"a", staged+"b", staged+"c")
+		requireAnyQueryWillDo(t, live+"a", staged+"b", live+"c")
 	}
 }
 
-func TestAPartOfAQueryThatIsNoKnownSignatureIsToldFromAChoiceOfFile(t *testing.T) {
-	afterMove, afterRenewal := liveAfterStaging(t, "file=1", "file=2", "file=3"), liveAfterStaging(t, "token=a", "token=b", "token=b")
-	known.Bug(t, "Not equal", func(t require.TestingT) {
-		require.Equal(t, []string{"file=1", "token=b"}, []string{afterMove, afterRenewal})
-	})
+func TestAPartOfAQueryThatIsNoKnownSignatureLosesNoLocation(t *testing.T) {
+	requireAnyQueryWillDo(t, "file=1", "file=2", "file=3")
+	requireAnyQueryWillDo(t, "token=a", "token=b", "token=b")
 }
 
 func TestAStagedTrackIsMadeFromItsOwnFileAndNotFromARetiredOne(t *testing.T) {
@@ -73,6 +70,7 @@ func TestAStagedTrackIsMadeFromItsOwnFileAndNotFromARetiredOne(t *testing.T) {
 		retired := s.filesOf("a").Live
 		s.must(api.Catalog{Replace: true}, sourceRow("a", "/2/a.mp4"))
 		s.must(api.Catalog{Replace: true, Stage: true}, sourceRow("a", "/3/a.mp4"))
+		s.erase([]string{"/1/a.mp4", "/1/a.en.srt"})
 
 		named := 0
 		for _, track := range retired.Plan.Listed {
@@ -82,7 +80,7 @@ func TestAStagedTrackIsMadeFromItsOwnFileAndNotFromARetiredOne(t *testing.T) {
 			title, found, err := s.leader.Title(retired.NameOf(&track))
 			require.NoError(t, err)
 			require.True(t, found)
-			known.Bug(t, `actual\s*: "/1/a.mp4"`, func(t require.TestingT) { require.Equal(t, "/3/a.mp4", title.Plan.Source.Location) })
+			require.True(t, s.canMake(title.ID, track.Rendition))
 			require.False(t, title.Staged, "whoever still watches the first revision needs no preview")
 			named++
 		}
@@ -91,7 +89,7 @@ func TestAStagedTrackIsMadeFromItsOwnFileAndNotFromARetiredOne(t *testing.T) {
 }
 
 func TestTheRenewalOfAStagedCopyLeavesTheLiveFileThatOnlyItsQueryPins(t *testing.T) {
-	require.Equal(t, "version=1&sig=a", liveAfterStaging(t, "version=1&sig=a", "sig=b", "sig=c"))
+	requireAnyQueryWillDo(t, "version=1&sig=a", "sig=b", "sig=c")
 }
 
 func TestTheRenewalOfAnEarlierStagedCopyLeavesTheLiveFile(t *testing.T) {
@@ -101,5 +99,6 @@ func TestTheRenewalOfAnEarlierStagedCopyLeavesTheLiveFile(t *testing.T) {
 	s.must(api.Catalog{Replace: true, Reencode: true, Stage: true}, sourceRow("a", copied+"b"))
 	s.must(api.Catalog{Replace: true, Stage: true}, sourceRow("a", another))
 	s.must(api.Catalog{}, sourceRow("a", copied+"c"))
-	known.Bug(t, `actual\s*: ".*file=2`, func(t require.TestingT) { require.Equal(t, live, s.filesOf("a").Live.Plan.Source.Location) })
+	s.erase([]string{copied + "b", copied + "c"})
+	require.Empty(t, s.lostTracks("a"))
 }

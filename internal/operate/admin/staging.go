@@ -5,9 +5,9 @@ import (
 	"net/http"
 	"slices"
 
+	"github.com/wick-cluster/wick/internal/catalog/revise"
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/media"
-	"github.com/wick-cluster/wick/internal/operate/admin/revise"
 )
 
 // maxStaged bounds the titles of one promotion, so that it is one entry of the log and they all change at once.

@@ -9,18 +9,18 @@ import (
 	"sync"
 	"time"
 
+	"github.com/wick-cluster/wick/internal/catalog/owners"
 	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/dispatch/wire"
-	"github.com/wick-cluster/wick/internal/encode/source/renew"
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/media"
-	"github.com/wick-cluster/wick/internal/operate/admin/owners"
 	"github.com/wick-cluster/wick/internal/operate/admin/roster"
 	"github.com/wick-cluster/wick/internal/operate/admin/starts"
 	"github.com/wick-cluster/wick/internal/operate/api"
 	"github.com/wick-cluster/wick/internal/operate/attention"
 	"github.com/wick-cluster/wick/internal/operate/clusterfile"
 	"github.com/wick-cluster/wick/internal/operate/webhook"
+	"github.com/wick-cluster/wick/internal/source/renew"
 )
 
 const (
@@ -32,6 +32,7 @@ const (
 // statusHandler shows the cluster, its workers and its viewers.
 type statusHandler struct {
 	*view
+	machines  *machineFiles
 	leftovers *deletionHandler
 	files     *owners.Index
 }
@@ -70,9 +71,11 @@ func (h *statusHandler) cluster(r *http.Request) (api.Cluster, error) {
 	var setbacks starts.Setbacks
 	var doubles []owners.Double
 	var doublesErr error
+	var files map[member.Member]nodeFiles
 	var asking sync.WaitGroup
 	health := r.URL.Query().Get("health") == "1"
 	if health {
+		asking.Go(func() { files = h.machines.askAfterRotations(ctx) })
 		asking.Go(func() { setbacks = h.Setbacks(ctx) })
 		asking.Go(func() { doubles, doublesErr = h.files.Doubles(ctx) })
 	}
@@ -94,7 +97,7 @@ func (h *statusHandler) cluster(r *http.Request) (api.Cluster, error) {
 	reply := api.Cluster{
 		Node: status.Node, Coordinator: status.Coordinator, Epoch: status.Epoch,
 		NodesUp: status.NodesUp, Leases: status.Leases, UnderReplicated: status.UnderReplicated,
-		Workers: status.Workers, Fleet: describeFleet(overview),
+		Workers: status.Workers, Fleet: describeFleet(overview), Shares: describeShares(overview.Shares),
 		Version: int(h.Ledger.Version()), NewestVersion: int(member.Newest),
 		Titles:        h.Ledger.TitleCount(),
 		SavedSegments: h.Ledger.Records(),
@@ -109,9 +112,11 @@ func (h *statusHandler) cluster(r *http.Request) (api.Cluster, error) {
 		Ladders:       map[string]int{},
 		Nodes:         h.nodes(overview),
 		Failures:      []api.Failure{},
+		Settings:      h.Settings().Describe(),
+		Backups:       h.scheduledBackups(),
 		Room: api.Room{
-			Bytes: room.Bytes, Lasts: int64(room.Lasts.Seconds()), Refusal: room.Refusal, Closed: room.Closed,
-			Evicted: h.Ledger.Evicted(), Archive: h.ArchiveLocation, ArchiveFault: room.ArchiveFault,
+			Bytes: room.Bytes, Lasts: int64(room.Lasts.Seconds()), Burst: room.Burst, Refusal: room.Refusal, Closed: room.Closed,
+			Evicted: h.Ledger.Evicted(), Archive: h.Settings().Archive, ArchiveFault: room.ArchiveFault,
 		},
 	}
 	if err != nil {
@@ -120,7 +125,13 @@ func (h *statusHandler) cluster(r *http.Request) (api.Cluster, error) {
 	process := h.Process()
 	reply.ReadLeaseLeft = h.ReadLease.Left().Seconds()
 	reply.Unready, reply.History = process.Unready, process.History
-	reply.Recovered, reply.AwaitsRestore, reply.HalfRotated = h.Consensus.History().Recovered(), h.awaitsRestore(), Authorities(h.Ledger) != nil
+	reply.Recovered, reply.AwaitsRestore = h.Consensus.History().Recovered(), h.awaitsRestore()
+	reply.ServesRestored = reply.AwaitsRestore && !h.Ledger.ServesNothing(h.Consensus.History())
+	reply.AwaitsServe, reply.AbsentNodes = h.awaitedServe(), h.absentNodes()
+	h.machines.describe(&reply, files)
+	for _, id := range roster.InDoubt(h.Ledger, h.Consensus.Members()) {
+		reply.RemovalInDoubt = append(reply.RemovalInDoubt, id.String())
+	}
 	reply.FailingWebhooks = h.failingWebhooks()
 	reply.RemovedWithSecret, reply.Blank = h.removedWithSecret(), h.Ledger.Applied() == 0
 	// A node that is up has followed this history since it was heard.
@@ -146,18 +157,23 @@ func (h *statusHandler) cluster(r *http.Request) (api.Cluster, error) {
 	for _, double := range doubles[:min(len(doubles), maxDoubles)] {
 		reply.Doubles = append(reply.Doubles, api.Double{ID: string(double.ID), Of: string(double.Of)})
 	}
-	for _, pin := range h.Ledger.Settings(ledger.WarmPrefix) {
-		reply.Warming = append(reply.Warming, strings.TrimPrefix(pin.Name, ledger.WarmPrefix))
+	for _, pin := range h.Ledger.SettingsUnder(ledger.WarmPrefix, ledger.WarmPreparedPrefix) {
+		_, id, _ := strings.Cut(pin.Name, "/")
+		reply.Warming = append(reply.Warming, id)
 	}
+	slices.Sort(reply.Warming)
+	reply.Warming, reply.Prepared = slices.Compact(reply.Warming), describePrepared(overview.Prepared)
 	for _, r := range media.Ladder {
 		reply.Ladders[r.String()] = int(math.Round(overview.Given[r+1]))
 	}
+	reply.TooCostly = int(math.Round(overview.TooCostly))
 	for _, f := range overview.Failures {
 		reply.Failures = append(reply.Failures, api.Failure{Segment: h.spell(f.Key), Reason: f.Reason, RetryIn: f.RetryIn.Seconds()})
 	}
 	for _, id := range h.Suspects() {
 		reply.Suspect = append(reply.Suspect, string(id))
 	}
+	reply.Zones = attention.JudgeZones(reply, room.InOneZone, room.CountedIn == member.LayoutOf(h.Consensus.Members()))
 	reply.Broken = h.broken()
 	if health {
 		addHealth(&reply, setbacks)
@@ -193,7 +209,7 @@ func (h *statusHandler) nodes(overview wire.Overview) []api.Node {
 			Up:     overview.View.Up.Has(m.ID), Slots: state.Slots, Busy: byClass(state.Running), Leases: state.Leases,
 			Cost: state.Cost, Copies: h.Ledger.Held(m.ID), Draining: draining, Reads: int(h.Ledger.Reads(m.ID)),
 			Fault: state.Fault, Notice: state.Notice, DiskTight: state.Tight, Stored: state.Stored, Unrecorded: h.Ledger.Bequeaths(m.ID),
-			Joining: slices.Contains(joining, m.ID),
+			Joining: slices.Contains(joining, m.ID), Join: h.Ledger.Machine(m.ID).Join,
 		})
 	}
 	return nodes

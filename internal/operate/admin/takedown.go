@@ -5,16 +5,20 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"net/http"
 	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/wick-cluster/wick/internal/cluster/member"
-	"github.com/wick-cluster/wick/internal/operate/admin/importer"
+	"github.com/wick-cluster/wick/internal/catalog"
+	"github.com/wick-cluster/wick/internal/catalog/importer"
+	"github.com/wick-cluster/wick/internal/catalog/owners"
+	"github.com/wick-cluster/wick/internal/ledger"
+	"github.com/wick-cluster/wick/internal/media"
 	"github.com/wick-cluster/wick/internal/operate/api"
-	"github.com/wick-cluster/wick/internal/operate/catalog"
+	"github.com/wick-cluster/wick/internal/recovery/merger"
 )
 
 // A request that takes a title down or revokes a credential returns only once it holds on every node.
@@ -24,9 +28,8 @@ import (
 type ReadLease interface {
 	// Left is how much longer this node may answer unless it renews its lease.
 	Left() time.Duration
-	// AwaitTakedown returns once every node has the decisions so far, or has run out of lease. It
-	// names the nodes of the last release that have not confirmed them, since those hold no lease.
-	AwaitTakedown(ctx context.Context) (unconfirmed []member.ID, err error)
+	// AwaitTakedown returns once every node has the decisions so far, or has run out of lease.
+	AwaitTakedown(ctx context.Context) error
 	// AwaitLongerLeases gives the nodes a moment to renew their leases, after the length has risen.
 	AwaitLongerLeases(ctx context.Context)
 }
@@ -34,7 +37,8 @@ type ReadLease interface {
 // takedowns waits until a restriction holds on every node.
 type takedowns struct {
 	*view
-	merger *merger
+	merger *merger.Merger
+	files  *owners.Index
 }
 
 // restricts serves a route that takes something away.
@@ -48,22 +52,20 @@ func (t *takedowns) restricts(answer func(*http.Request) (any, error)) func(*htt
 	}
 }
 
-// onceTheRestHolds holds back a 412, which says that all but its titles were taken down.
+// onceTheRestHolds holds back a 412, which says that all but its titles were taken down. It does so with doublesPlayOn too.
 func (t *takedowns) onceTheRestHolds(ctx context.Context, refused error) error {
-	if !api.HasStatus(refused, http.StatusPreconditionFailed) {
+	if !api.HasStatus(refused, http.StatusPreconditionFailed) && !errors.As(refused, new(doublesPlayOn)) {
 		return refused
 	}
-	_, err := t.awaitTakedown(ctx)
-	return cmp.Or(err, refused)
+	return cmp.Or(t.awaitTakedown(ctx), refused)
 }
 
 // onceItHolds gives the answer to a takedown, once that holds everywhere.
 func (t *takedowns) onceItHolds(ctx context.Context, reply any) (any, error) {
-	unconfirmed, err := t.awaitTakedown(ctx)
+	err := t.awaitTakedown(ctx)
 	_, hasNewToken := reply.(api.Token) // without which the caller may be unable to repeat anything
 	if hasNewToken && err != nil {
-		unconfirmed.Unsettled = err.Error()
-		return joined{reply, unconfirmed}, nil
+		return joined{reply, api.Unconfirmed{Unsettled: err.Error()}}, nil
 	}
 	if err != nil {
 		return nil, err
@@ -71,28 +73,25 @@ func (t *takedowns) onceItHolds(ctx context.Context, reply any) (any, error) {
 	return reply, nil
 }
 
-// awaitTakedown fails unless the change holds everywhere. If only nodes of release 0.4 may lack it, it lists them too.
-func (t *takedowns) awaitTakedown(ctx context.Context) (unconfirmed api.Unconfirmed, err error) {
+// awaitTakedown fails unless the change holds everywhere.
+func (t *takedowns) awaitTakedown(ctx context.Context) error {
 	var disks errgroup.Group
-	disks.Go(func() error { return t.merger.writeDisks(ctx) })
-	nodes, err := t.ReadLease.AwaitTakedown(ctx)
+	disks.Go(func() error { return t.merger.WriteDisks(ctx) })
+	err := t.ReadLease.AwaitTakedown(ctx)
 	unwritten := disks.Wait()
-	if err != nil {
-		return unconfirmed, refusal(http.StatusServiceUnavailable, "the change was made, but may not hold on every node yet, so repeat it: %v", err)
+	if err != nil && !onlyAbsentMayServe(err) {
+		return refusal(http.StatusServiceUnavailable, "the change was made, but may not hold on every node yet, so repeat it: %v", err)
 	}
 	if unwritten != nil { // perhaps for an election, which the wait for the leases has outlasted
-		unwritten = t.merger.writeDisks(ctx)
+		unwritten = t.merger.WriteDisks(ctx)
 	}
 	if unwritten != nil {
-		return unconfirmed, refusal(http.StatusServiceUnavailable, "the change holds, but would not outlive the loss of the ledgers yet, so repeat it: %v", unwritten)
+		return refusal(http.StatusServiceUnavailable, "the change holds, but would not outlive the loss of the ledgers yet, so repeat it: %v", unwritten)
 	}
-	for _, id := range nodes {
-		unconfirmed.Nodes = append(unconfirmed.Nodes, id.String())
+	if err != nil {
+		return unconfirmedByAbsent{err}
 	}
-	if len(nodes) > 0 {
-		return unconfirmed, refusal(http.StatusServiceUnavailable, "%v", api.NotConfirmedBy(unconfirmed.Nodes))
-	}
-	return unconfirmed, nil
+	return nil
 }
 
 // mayTakeDown reports whether an import gave dates or keys to titles that were there before.
@@ -100,6 +99,21 @@ func mayTakeDown(im *importer.Import, result api.ImportResult) bool {
 	hasDates := slices.ContainsFunc(im.Rows, func(row catalog.Row) bool { return row.From != nil || row.Until != nil })
 	restricts := hasDates || im.Protect != nil
 	return restricts && result.Updated+result.Replaced+result.Unchanged > 0
+}
+
+// restrictedBy lists the titles that an import withdraws, or gives dates or keys.
+func restrictedBy(im *importer.Import) (ids []media.TitleID) {
+	for i := range im.Rows {
+		if row := &im.Rows[i]; im.Protect != nil || mayRestrict(importer.EditOf(row, im.Withdrawn)) {
+			ids = append(ids, row.ID)
+		}
+	}
+	return ids
+}
+
+func mayRestrict(edit ledger.Edit) bool {
+	withdraws := edit.Withdrawn != nil && *edit.Withdrawn
+	return withdraws || edit.From != nil || edit.Until != nil
 }
 
 // joined is one object with the fields of two, neither of which is empty.

@@ -9,7 +9,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/ledger/readlease"
 	"github.com/wick-cluster/wick/internal/operate/api"
@@ -30,32 +29,6 @@ func TestANodeInDoubtGivesNoStatusToARevokedToken(t *testing.T) {
 	require.NoError(t, err)
 	f.change(func() { f.inDoubt, f.cutOff = true, true })
 	require.Equal(t, http.StatusServiceUnavailable, f.serve(t.Context(), "GET /status", http.NoBody).Code)
-}
-
-func TestATakedownNamesTheMembersOfTheLastReleaseThatLackIt(t *testing.T) {
-	f := newFollower(t)
-	f.mustImport(t, "id,duration\nfilm,10\n")
-	var named [][]string
-	f.client.OnUnconfirmed = func(nodes []string) { named = append(named, nodes) }
-	require.NoError(t, f.client.Withdraw(t.Context(), []string{"film"}))
-	require.Empty(t, named)
-
-	f.change(func() { f.lacking = []member.ID{3} })
-	_, err := f.client.CreateToken(t.Context(), "cms", api.RoleTitles)
-	require.NoError(t, err)
-	_, patchErr := f.client.PatchTitle(t.Context(), "film", api.TitleChange{Withdrawn: new(true)})
-	for _, err := range []error{
-		patchErr,
-		f.client.Withdraw(t.Context(), []string{"film"}),
-		f.client.Delete(t.Context(), []string{"film"}),
-		f.client.RevokeToken(t.Context(), "cms"),
-		f.client.RevokeToken(t.Context(), "cms"),
-		f.client.Call(t.Context(), http.MethodPost, "/api/v1/keys/rotate", nil, nil),
-	} {
-		requireRefusal(t, err, http.StatusServiceUnavailable, "does not hold at n3")
-	}
-	require.NotEmpty(t, rotate(t, f.client, 0))
-	require.Equal(t, [][]string{{"n3"}}, named)
 }
 
 func TestAnImportWaitsForEveryNodeOnlyIfItMayTakeATitleDown(t *testing.T) {

@@ -3,8 +3,8 @@ package admin
 import (
 	"context"
 	"net/http"
+	"slices"
 
-	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/media"
 	"github.com/wick-cluster/wick/internal/operate/api"
 	"github.com/wick-cluster/wick/internal/serve/signing"
@@ -13,11 +13,8 @@ import (
 // termsOf refuses terms under which a signed URL would not play.
 func (h *signingHandler) termsOf(ctx context.Context, req api.SignRequest, title *media.Title) (signing.Terms, error) {
 	terms := signing.Terms{Preview: req.Preview, MaxHeight: req.MaxHeight}
-	if terms == (signing.Terms{}) {
-		return terms, nil
-	}
-	if err := h.Ledger.AwaitVersion(ctx, member.Version5); err != nil {
-		return terms, refusal(http.StatusConflict, "%v", err)
+	if err := h.addRank(ctx, &terms, req); err != nil {
+		return terms, err
 	}
 	if terms.MaxHeight == 0 {
 		return terms, nil
@@ -36,4 +33,28 @@ func (h *signingHandler) termsOf(ctx context.Context, req api.SignRequest, title
 			title.ID.Base(), lowest.Width, lowest.Height, terms.MaxHeight)
 	}
 	return terms, err
+}
+
+// addRank gives a URL its floor and its priority.
+func (h *signingHandler) addRank(ctx context.Context, terms *signing.Terms, req api.SignRequest) error {
+	terms.MinHeight, terms.LowPriority = req.MinHeight, req.Priority == api.PriorityLow
+	switch {
+	case !slices.Contains([]string{"", api.PriorityNormal, api.PriorityLow}, req.Priority):
+		return refusal(http.StatusBadRequest, "the priority is %.100q, and must be %s or %s", req.Priority, api.PriorityNormal, api.PriorityLow)
+	case req.MinHeight < 0:
+		return refusal(http.StatusBadRequest, "the least height is %d, and must be a number of lines, such as 720", req.MinHeight)
+	case req.MaxHeight > 0 && req.MinHeight > req.MaxHeight:
+		return refusal(http.StatusBadRequest, "the least height, %d, is above the greatest, %d", req.MinHeight, req.MaxHeight)
+	case terms.MinHeight > 0 || terms.LowPriority:
+		return h.awaitNewTerms(ctx, "a floor or a priority")
+	}
+	return nil
+}
+
+// awaitNewTerms refuses to sign what a node of version 9 would not play.
+func (h *signingHandler) awaitNewTerms(ctx context.Context, what string) error {
+	if err := h.Ledger.AwaitUpgrade(ctx); err != nil {
+		return refusal(http.StatusConflict, "no URL can have %s yet: %v", what, err)
+	}
+	return nil
 }

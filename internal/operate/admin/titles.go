@@ -11,9 +11,10 @@ import (
 	"strings"
 	"time"
 
+	"github.com/wick-cluster/wick/internal/catalog/inventory"
+	"github.com/wick-cluster/wick/internal/catalog/revise"
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/media"
-	"github.com/wick-cluster/wick/internal/operate/admin/revise"
 	"github.com/wick-cluster/wick/internal/operate/api"
 	"github.com/wick-cluster/wick/internal/serve/drm"
 )
@@ -75,7 +76,7 @@ func (h *titleHandler) segment(r *http.Request) (api.Segment, error) {
 		return api.Segment{}, refusal(http.StatusNotFound, "%v", err)
 	}
 	// Which revision an id means may be stale, and so may the lack of a record. A record that is here
-	// is true for good, if perhaps not its holders, so it is given even without a majority.
+	// has its hash for good, if perhaps not its holders, so it is given even without a majority.
 	stale := h.current(r.Context())
 	id := media.TitleID(r.PathValue("id"))
 	title, known, err := h.lookUp(id)
@@ -92,11 +93,15 @@ func (h *titleHandler) segment(r *http.Request) (api.Segment, error) {
 	if err != nil || uint32(index) >= title.Plan.Segments() {
 		return api.Segment{}, refusal(http.StatusNotFound, "%s has segments 0 to %d", title.ID, title.Plan.Segments()-1)
 	}
-	record, saved, err := h.Ledger.Record(title.Key(rendition, uint32(index)))
-	if !saved {
+	key := title.Key(rendition, uint32(index))
+	record, saved, err := h.Ledger.Record(key)
+	if !saved && cmp.Or(err, stale) == nil {
+		record, _, err = h.Ledger.Pruned(key)
+	}
+	if !saved && !record.Facts.Pruned {
 		return api.Segment{}, cmp.Or(err, stale)
 	}
-	reply := api.Segment{Saved: true, SHA256: record.Digest.String(), Size: int(record.Size), Epoch: uint64(record.Epoch), Archived: record.Facts.Archived}
+	reply := api.Segment{Saved: saved, Pruned: !saved, SHA256: record.Digest.String(), Size: int(record.Size), Epoch: uint64(record.Epoch), Archived: record.Facts.Archived}
 	for _, holder := range record.Holders {
 		reply.Holders = append(reply.Holders, holder.String())
 	}
@@ -121,6 +126,12 @@ func (h *titleHandler) titles(r *http.Request) (_ api.TitlePage, err error) {
 		page.Titles = slices.DeleteFunc(page.Titles, unwanted)
 		return page, err
 	}
+	wanted := func(title *media.Title) bool {
+		return state == "" || api.StateOf(title.Availability, time.Now()) == state
+	}
+	if query.Get("sort") == api.ByDisk {
+		return h.largest(r, limit, wanted)
+	}
 	after, err := h.placeOf(r.Context(), query.Get("after"))
 	if err != nil {
 		return api.TitlePage{}, err
@@ -129,8 +140,22 @@ func (h *titleHandler) titles(r *http.Request) (_ api.TitlePage, err error) {
 	if err != nil {
 		return api.TitlePage{}, err
 	}
-	page, err := h.titlePage(r.Context(), ranking, limit, unwanted)
-	return page, cmp.Or(err, ranking.Close())
+	titles, next, err := h.titlePage(r.Context(), ranking, limit, wanted)
+	if err := cmp.Or(err, ranking.Close()); err != nil {
+		return api.TitlePage{}, err
+	}
+	return h.describeAll(r, api.TitlePage{Next: next}, titles)
+}
+
+func (h *titleHandler) largest(r *http.Request, limit int, wanted func(*media.Title) bool) (api.TitlePage, error) {
+	if r.URL.Query().Get("after") != "" {
+		return api.TitlePage{}, refusal(http.StatusBadRequest, `sort=disk has only one page, so it takes no "after"`)
+	}
+	titles, total, err := inventory.Largest(r.Context(), h.Ledger, h.sizePeers(), limit, wanted)
+	if err != nil {
+		return api.TitlePage{}, err
+	}
+	return h.describeAll(r, api.TitlePage{DiskBytes: total}, titles)
 }
 
 // ranking does not wait for a large change if the read may be stale, since it takes a majority to finish one.
@@ -142,26 +167,20 @@ func (h *titleHandler) ranking(r *http.Request, after *media.Title) (*ledger.Ran
 }
 
 // titlePage walks the catalogue until it has a full page, and has seen that another title follows.
-func (h *titleHandler) titlePage(ctx context.Context, ranking *ledger.Ranking, limit int, unwanted func(api.Title) bool) (api.TitlePage, error) {
-	page := api.TitlePage{Titles: []api.Title{}}
-	var lastListed *media.Title
+func (h *titleHandler) titlePage(ctx context.Context, ranking *ledger.Ranking, limit int, wanted func(*media.Title) bool) (titles []*media.Title, next string, _ error) {
 	for ctx.Err() == nil {
 		title, err := ranking.Next()
-		if title == nil || err != nil {
-			return page, err
+		switch {
+		case title == nil || err != nil:
+			return titles, "", err
+		case !wanted(title):
+		case len(titles) == limit:
+			return titles, h.cursorOf(titles[limit-1]), nil
+		default:
+			titles = append(titles, title)
 		}
-		described := describe(title)
-		if unwanted(described) {
-			continue
-		}
-		if len(page.Titles) == limit {
-			page.Next = h.cursorOf(lastListed)
-			return page, nil
-		}
-		page.Titles = append(page.Titles, described)
-		lastListed = title
 	}
-	return page, ctx.Err()
+	return nil, "", ctx.Err()
 }
 
 // cursorOf holds a title's place in the list, so that the walk goes on there whatever becomes of the title.

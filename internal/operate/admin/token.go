@@ -1,14 +1,15 @@
 package admin
 
 import (
+	"cmp"
 	"net/http"
 	"strings"
 	"time"
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/cluster/peer"
-	"github.com/wick-cluster/wick/internal/encode/source"
 	"github.com/wick-cluster/wick/internal/operate/api"
+	"github.com/wick-cluster/wick/internal/source"
 )
 
 // guard decides whether a request's token is good, and what it allows.
@@ -25,6 +26,14 @@ func (g *guard) authorize(r *http.Request) error {
 	if g.operationOf(r).ByClusterFile {
 		return requireOperator(r)
 	}
+	err := g.authorizeToken(r, token)
+	if g.operationOf(r) == api.RestoreBackup.Operation && api.HasStatus(err, http.StatusServiceUnavailable) {
+		return cmp.Or(g.refuseIfUnrecovered(r.Context()), err)
+	}
+	return err
+}
+
+func (g *guard) authorizeToken(r *http.Request, token string) error {
 	needsLease := token != "" && !g.holdsClusterFile(r)
 	if needsLease && !g.MayAnswer(r.Context(), time.Now().Add(barrierTimeout)) {
 		why := "is catching up or reaches no majority"
@@ -108,7 +117,7 @@ func (g *guard) checkToken(r *http.Request) error {
 // confinementOf is where a request's sources must lie. It is nil for the admin token.
 func (g *guard) confinementOf(r *http.Request) *source.Prefixes {
 	if _, named := tokenName(bearer(r)); named {
-		return &g.SourcePrefixes
+		return &g.Settings().SourcePrefixes
 	}
 	return nil
 }

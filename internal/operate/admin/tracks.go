@@ -11,14 +11,14 @@ import (
 	"unicode"
 	"unicode/utf8"
 
+	"github.com/wick-cluster/wick/internal/catalog/importer"
+	"github.com/wick-cluster/wick/internal/catalog/revise"
 	"github.com/wick-cluster/wick/internal/encode"
-	"github.com/wick-cluster/wick/internal/encode/engine/label"
-	"github.com/wick-cluster/wick/internal/encode/source"
+	"github.com/wick-cluster/wick/internal/engine/label"
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/media"
-	"github.com/wick-cluster/wick/internal/operate/admin/importer"
-	"github.com/wick-cluster/wick/internal/operate/admin/revise"
 	"github.com/wick-cluster/wick/internal/operate/api"
+	"github.com/wick-cluster/wick/internal/source"
 )
 
 // Each change of a title's tracks is a new revision, which lists the other tracks under the names that they had.
@@ -56,13 +56,15 @@ func (h *trackHandler) addTrack(r *http.Request, request api.NewTrack) (api.Trac
 	if lacksLanguage && !revise.HasAdded(film, &probed) {
 		return api.TrackResult{}, refusal(http.StatusBadRequest, `the file does not say what language it is in: give one, or "und" for none`)
 	}
-	result, err := h.changeTracks(r, func(current *media.Title) (media.Plan, []media.Rendition, error) {
+	var added revise.Addition
+	result, err := h.changeTracks(r, func(current *media.Title) (_ media.Plan, _ []media.Rendition, err error) {
 		if !revise.TakesSameFiles(&film.Plan, &current.Plan) {
 			return media.Plan{}, nil, refusal(http.StatusConflict, "the title was replaced while the file was being read: add it again if it still fits")
 		}
-		return revise.Add(current, &probed, labels)
+		added, err = revise.Add(current, &probed, labels, revise.Answers{Take: request.Take, Leave: request.Leave})
+		return added.Plan, added.Tracks, err
 	})
-	result.Notes = slices.Concat(notes, revise.Overwritten(film, &probed), revise.Doubts(film, &probed, labels), result.Notes)
+	result.Notes = slices.Concat(notes, revise.Overwritten(film, &probed), added.Notes, result.Notes)
 	return result, err
 }
 
@@ -181,9 +183,13 @@ func (h *trackHandler) planTracks(current *media.Title, change trackChange, cmd 
 	if err != nil {
 		return api.TrackResult{}, refuseTracks(err)
 	}
+	files, err := h.Ledger.FilesOf(current.ID)
+	if err != nil {
+		return api.TrackResult{}, err
+	}
+	cmd.Relocate = importer.Relocate(&plan, files.Revisions, current.Held != "")
 	next := &media.Title{ID: current.ID, Plan: plan} // with the new place of any file that has moved
 	unchanged := revise.Same(current, &plan)
-	cmd.Relocate = movedFiles(current, &plan)
 	if !unchanged {
 		next, err = h.catalog.nextRevision(current, plan)
 		if err != nil {
@@ -197,7 +203,9 @@ func (h *trackHandler) planTracks(current *media.Title, change trackChange, cmd 
 	if current.Held != "" && !unchanged {
 		result.Notes = []string{api.StagedNote}
 	}
-	if slices.ContainsFunc(cmd.Relocate, func(move ledger.Relocation) bool { return move.From.Location != move.To.Location }) {
+	if slices.ContainsFunc(cmd.Relocate, func(move ledger.Relocation) bool {
+		return move.From.Location != move.To.Location || importer.AddsLocation(move)
+	}) {
 		result.Notes = append(result.Notes, "The file's new location is recorded.")
 	}
 	described := slices.Concat(result.Tracks, importer.Describe(current))
@@ -216,25 +224,6 @@ func refuseTracks(err error) error {
 		return refusal(http.StatusNotFound, "%v", err)
 	}
 	return refusal(http.StatusBadRequest, "%v", err)
-}
-
-// movedFiles notes where a file that was added again now lies. It does so once for all of the file's tracks, since
-// the ledger refuses a move from a place that the file has left.
-func movedFiles(current *media.Title, plan *media.Plan) (moves []ledger.Relocation) {
-	for _, track := range plan.Listed {
-		old := current.Plan.Track(track.Rendition)
-		if track.File == 0 || old == nil {
-			continue
-		}
-		was := current.Plan.OfFile(old.File).Source
-		now := plan.OfFile(track.File).Source
-		differs := was.Location != now.Location || was.Fingerprint != now.Fingerprint
-		isNoted := slices.ContainsFunc(moves, func(move ledger.Relocation) bool { return move.From.SameRecord(was) })
-		if differs && !isNoted {
-			moves = append(moves, ledger.Relocation{ID: track.ID, From: was, To: *now})
-		}
-	}
-	return moves
 }
 
 func readLabels(given api.TrackLabels) (labels revise.Labels, _ error) {

@@ -6,7 +6,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/wick-cluster/wick/internal/known"
 	"github.com/wick-cluster/wick/internal/operate/api"
 )
 
@@ -46,5 +45,74 @@ func TestALateRestoreGivesAnUndeletedTitleNotTheNameOfTheDeletedOne(t *testing.T
 
 	recovered.restores(t, backup)
 	got := recovered.mustTitle(t, "film")
-	known.Bug(t, "Old Film", func(t require.TestingT) { require.Empty(t, got.Name) })
+	require.Empty(t, got.Name)
+	require.NotEqual(t, 900.0, got.Popularity)
+}
+
+func TestAnUndeletionDropsNoDateUnasked(t *testing.T) {
+	const row = "a,/library/a.mp4"
+	for _, c := range []struct{ column, date, state string }{
+		{"available_from", "2999-01-01T00:00:00Z", api.Embargoed},
+		{"available_until", "1999-01-01T00:00:00Z", api.Expired},
+	} {
+		header := "id,source," + c.column + "\n"
+		lost := newShelf(t, map[string]string{"/library/a.mp4": "film"})
+		lost.must(api.Catalog{}, header+row+","+c.date+"\n")
+		restrictions["deleted"](lost, "a", "")
+		recovered := newShelf(t, lost.files)
+		recovered.returnsWith(t, lost.takeNote(t))
+		for _, s := range []*shelf{lost, recovered} {
+			for _, silent := range []string{"id,source\n" + row + "\n", header + row + ",\n", s.scan("/library/")} {
+				_, err := s.try(api.Catalog{Undelete: true}, silent)
+				requireRefusal(t, err, http.StatusConflict, "deleted with "+c.column+" "+c.date)
+			}
+			require.Empty(t, s.onAir())
+		}
+		lost.must(api.Catalog{Undelete: true}, header+row+","+c.date+"\n")
+		require.Equal(t, c.state, lost.mustTitle(t, "a").State)
+		recovered.must(api.Catalog{Undelete: true}, header+row+",none\n")
+		require.Equal(t, api.Available, recovered.mustTitle(t, "a").State)
+	}
+}
+
+func TestAnOldExportWidensNoDateOfTheTitleThatItUndeletes(t *testing.T) {
+	const dates = "id,source,available_from,available_until\na,/library/a.mp4,"
+	for _, since := range []string{"2998-01-01,", ",2001-01-01"} {
+		s := newShelf(t, map[string]string{"/library/a.mp4": "film"})
+		s.must(api.Catalog{}, dates+"1999-01-01,2999-01-01\n")
+		old := s.export(t)
+		s.must(api.Catalog{}, dates+since+"\n")
+		present := s.export(t)
+		restrictions["deleted"](s, "a", "")
+
+		_, err := s.try(api.Catalog{Undelete: true}, old)
+		requireRefusal(t, err, http.StatusConflict, "its dates have changed since this export")
+		require.Equal(t, 1, s.must(api.Catalog{Undelete: true}, present).Added)
+		require.Empty(t, s.onAir())
+	}
+}
+
+func TestAListingAirsNoFilmThatARestoredClusterHadDeleted(t *testing.T) {
+	first := newShelf(t, map[string]string{"/library/a.mp4": "film"})
+	first.must(api.Catalog{}, first.scan("/library/"))
+	restrictions["deleted"](first, "a", "")
+
+	second := newShelf(t, first.files)
+	second.restores(t, first.backUp(t))
+	second.copyAll("/library/", "/mirror/")
+	for _, folder := range []string{"/library/", "/mirror/"} {
+		notes := second.must(api.Catalog{}, second.scan(folder)).Notes
+		require.Empty(t, second.onAir())
+		require.Len(t, notes, 1)
+		require.Contains(t, notes[0], `deleted, or lost with a ledger. To bring it back, import the row "a,`+folder+`a.mp4"`)
+	}
+	second.must(api.Catalog{}, sourceRow("a", "/mirror/a.mp4"))
+	require.Equal(t, map[string]string{"a": "film"}, second.onAir())
+}
+
+func TestAnUndeletionDoesNotAskAboutAnEmbargoThatIsOver(t *testing.T) {
+	s := newShelf(t, map[string]string{"/library/a.mp4": "film"})
+	s.must(api.Catalog{}, "id,source,available_from\na,/library/a.mp4,1999-01-01\n")
+	restrictions["deleted"](s, "a", "")
+	require.Equal(t, 1, s.must(api.Catalog{Undelete: true}, sourceRow("a", "/library/a.mp4")).Added)
 }

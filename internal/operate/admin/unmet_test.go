@@ -18,7 +18,7 @@ func TestARestrictionOfARenamedFileIsNotDroppedWhileItsTitleIsOffAir(t *testing.
 			restrictions["withdrawn"](s, "new-a", "")
 		}
 		s.rename("/new/", "/films/")
-		dated := "id,name,source,available_from\nfilms-a,a,/library/films/a.mp4,2999-01-01\n"
+		dated := "id,scanned_as,source,available_from\nfilms-a,films-a,/library/films/a.mp4,2999-01-01\n"
 		_, err := s.try(api.Catalog{}, dated)
 		requireRefusal(t, err, http.StatusConflict, "title new-a")
 		_, err = s.try(api.Catalog{Protect: &firstKey}, s.scan("/library/"))
@@ -39,7 +39,7 @@ func newReplacedShelf(t *testing.T) *shelf {
 }
 
 func TestARowWithAnEarlierMasterDropsNoDate(t *testing.T) {
-	_, err := newReplacedShelf(t).try(api.Catalog{}, "id,name,source,available_from\na,a,/library/a.mp4,2999-01-01\n")
+	_, err := newReplacedShelf(t).try(api.Catalog{}, "id,scanned_as,source,available_from\na,a,/library/a.mp4,2999-01-01\n")
 	requireRefusal(t, err, http.StatusConflict, "its present source")
 }
 
@@ -51,8 +51,8 @@ func TestAnOperatorsRowBringsBackAnEarlierMaster(t *testing.T) {
 
 		s = newReplacedShelf(t)
 		require.NoError(t, s.client.Delete(t.Context(), []string{"a~1"}))
-		_, err := s.try(api.Catalog{Replace: true, Base: "/"}, "id,source,name\n"+row+"\n")
-		requireRefusal(t, err, http.StatusConflict, `no "name"`)
+		_, err := s.try(api.Catalog{Replace: true, Base: "/"}, "id,source,name,scanned_as\n"+row+",a\n")
+		requireRefusal(t, err, http.StatusConflict, `import the row "a,/library/a.mp4"`)
 		assert.Equal(t, 1, s.must(api.Catalog{Replace: true}, sourceRow("a", "/library/a.mp4")).Replaced)
 	}
 }
@@ -60,9 +60,9 @@ func TestAnOperatorsRowBringsBackAnEarlierMaster(t *testing.T) {
 func TestANamedRowForAnotherTitlesFileIsNotDropped(t *testing.T) {
 	s := newShelf(t, map[string]string{"/library/a.mp4": "film"})
 	s.must(api.Catalog{}, sourceRow("teaser", "/library/a.mp4"))
-	named := "id,source,name\na,/library/a.mp4,The Film\n"
+	named := "id,source,name,scanned_as\na,/library/a.mp4,The Film,a\n"
 	_, err := s.try(api.Catalog{}, named)
-	requireRefusal(t, err, http.StatusConflict, `no "name"`)
+	requireRefusal(t, err, http.StatusConflict, `empty the row's "scanned_as"`)
 	s.must(api.Catalog{}, sourceRow("a", "/library/a.mp4"))
 	s.must(api.Catalog{}, named)
 	assert.Equal(t, "The Film", s.mustTitle(t, "a").Name)
@@ -83,5 +83,18 @@ func TestAReplacementAfterARenameIsNotDropped(t *testing.T) {
 		assert.Equal(t, 1, s.must(api.Catalog{Replace: true}, s.scan("/library/")).Unchanged)
 		_, err := s.try(api.Catalog{Replace: true, Reencode: true}, s.scan("/library/"))
 		requireRefusal(t, err, http.StatusConflict, "title new-a")
+	}
+}
+
+func TestACorrectionThatComesWithARenameIsNotDropped(t *testing.T) {
+	for _, keepsOld := range []bool{false, true} {
+		s := newShelf(t, map[string]string{"/old/a.mp4": "film", "/old/a.en.srt": "wrong"})
+		s.must(api.Catalog{}, sourceRow("cms", "/old/a.mp4"))
+		if old := s.copyAll("/old/", "/new/"); !keepsOld {
+			s.erase(old)
+		}
+		s.files["/new/a.en.srt"] = "right"
+		_, err := s.try(api.Catalog{Replace: true}, s.scan("/new/"))
+		requireRefusal(t, err, http.StatusConflict, `import the row "cms,/new/a.mp4"`)
 	}
 }

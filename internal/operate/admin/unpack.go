@@ -10,8 +10,8 @@ import (
 	"time"
 
 	"github.com/wick-cluster/wick/internal/contain"
-	"github.com/wick-cluster/wick/internal/operate/admin/backup"
 	"github.com/wick-cluster/wick/internal/operate/api"
+	"github.com/wick-cluster/wick/internal/recovery/backup"
 )
 
 // unpackPause is how long a restore may wait for a disk that is stalled.

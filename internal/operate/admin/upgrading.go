@@ -6,7 +6,6 @@ import (
 	"net/http"
 	"slices"
 
-	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/operate/api"
 )
 
@@ -22,7 +21,7 @@ func (h *Handler) checkUpgrade(r *http.Request) error {
 	if operation.Reads() || operation.WhileUpgrading {
 		return nil
 	}
-	if err := h.Ledger.AwaitVersion(r.Context(), member.Newest); err != nil {
+	if err := h.Ledger.AwaitUpgrade(r.Context()); err != nil {
 		return refusal(http.StatusConflict, "%v", err)
 	}
 	return nil

@@ -3,11 +3,11 @@ package admin
 import (
 	"net/http"
 
-	"github.com/wick-cluster/wick/internal/encode/source"
+	"github.com/wick-cluster/wick/internal/catalog"
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/operate/api"
-	"github.com/wick-cluster/wick/internal/operate/catalog"
 	"github.com/wick-cluster/wick/internal/operate/webhook"
+	"github.com/wick-cluster/wick/internal/source"
 )
 
 // webhookHandler manages the webhooks.
@@ -35,9 +35,10 @@ func (h *webhookHandler) addWebhook(r *http.Request, req api.WebhookRequest) (ap
 	if err != nil {
 		return api.Webhook{}, refusal(http.StatusBadRequest, "%v", err)
 	}
+	hook.AddedAfter = h.Ledger.ColdStart()
 	setting := hook.Setting()
 	result, err := h.decide(r.Context(), func(cmd *ledger.Command) error {
-		h.restOn(cmd, setting.Name)
+		h.Ledger.RestOn(cmd, setting.Name)
 		if _, taken := h.Ledger.Setting(setting.Name); taken {
 			return h.unlessRepeated(r.Context(), cmd, "", refusal(http.StatusConflict, "there is a webhook named %q already: remove it first", name))
 		}
@@ -60,7 +61,7 @@ func (h *webhookHandler) addWebhook(r *http.Request, req api.WebhookRequest) (ap
 func (h *webhookHandler) removeWebhook(r *http.Request) (api.None, error) {
 	name := r.PathValue("name")
 	_, err := h.decide(r.Context(), func(cmd *ledger.Command) error {
-		h.restOn(cmd, ledger.WebhookPrefix+name)
+		h.Ledger.RestOn(cmd, ledger.WebhookPrefix+name)
 		for _, hook := range webhook.All(h.Ledger) {
 			if hook.Name == name {
 				cmd.Settings = hook.Removal(h.Ledger)

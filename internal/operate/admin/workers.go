@@ -32,3 +32,13 @@ func describeWorkers(states []wire.NodeState) []api.Worker {
 	}
 	return workers
 }
+
+func describeShares(states []wire.ShareState) (shares []api.Share) {
+	for _, s := range states {
+		shares = append(shares, api.Share{
+			Number: int(s.Number), Deputy: s.Deputy.String(), Titles: s.Titles, Workers: s.Fleet.Workers,
+			Slots: s.Fleet.Slots, SlotsWanted: s.Fleet.SlotsWanted, Leases: s.Leases, Busy: s.Busy,
+		})
+	}
+	return shares
+}

@@ -14,7 +14,8 @@ import (
 	"github.com/wick-cluster/wick/internal/media"
 )
 
-// Title is one revision of an entry of the catalogue. Listings leave out the fields from Source onward.
+// Title is one revision of an entry of the catalogue. Listings leave out the fields from Source onward, or with
+// `usage` those from Encoder onward.
 type Title struct {
 	ID         string  `json:"id"`
 	Revision   int     `json:"revision"`
@@ -24,7 +25,7 @@ type Title struct {
 	Segments   int     `json:"segments"` // in each rendition
 	// SegmentDuration is that of every segment but the last and those beside a cue, in seconds.
 	SegmentDuration float64   `json:"segment_duration"`
-	State           string    `json:"state" enum:"available,withdrawn,embargoed,expired"`
+	State           string    `json:"state" enum:"available,withdrawn,embargoed,expired,deleted"`
 	AvailableFrom   time.Time `json:"available_from,omitzero"`
 	AvailableUntil  time.Time `json:"available_until,omitzero"`
 	Protected       bool      `json:"protected,omitempty"` // it plays only encrypted
@@ -33,12 +34,16 @@ type Title struct {
 	LiveRevision int `json:"live_revision,omitempty"`
 
 	Source string `json:"source,omitempty"` // without password or query
+	// Locations lists every place at which that file is known, with Source first. Any one of them will do.
+	Locations []string `json:"locations,omitempty"`
 	// SourceDigested says that the source has been read through, so that a touch or a move costs nothing.
 	SourceDigested bool `json:"source_digested,omitempty"`
 	// Layout is what its import was told of the source's audio channels.
 	Layout  string `json:"layout,omitempty"`
 	Profile string `json:"profile,omitempty"`
 	Preparation
+	TracksRemoved bool   `json:"tracks_removed,omitempty"` // it lacks some that its source has
+	Usage         *Usage `json:"usage,omitempty"`          // only if it is asked for
 
 	Encoder   string     `json:"encoder,omitempty"`
 	Tracks    []Track    `json:"tracks,omitempty"`
@@ -51,6 +56,19 @@ type Title struct {
 	SavedSegments int                 `json:"saved_segments,omitempty"`
 	SavedBytes    int64               `json:"saved_bytes,omitempty"` // of one copy
 	Health        *Health             `json:"health,omitempty"`
+	// Prepared has the ladders that idle slots make. Saved and its totals leave their segments out.
+	Prepared []PreparedLadder `json:"prepared,omitempty"`
+}
+
+// PreparedLadder is a title's ladder in a form that takes fewer bits.
+type PreparedLadder struct {
+	Form          string `json:"form"`     // h264 or av1
+	Wanted        bool   `json:"wanted"`   // its profile prepares it
+	Offered       bool   `json:"offered"`  // and every segment has a copy in reach, so new viewers get it
+	Segments      int    `json:"segments"` // of all rungs
+	SavedSegments int    `json:"saved_segments"`
+	SavedBytes    int64  `json:"saved_bytes"`       // of one copy
+	Failure       string `json:"failure,omitempty"` // why a segment of it can't be made, which does not break its title
 }
 
 // ChangedTitle is a title in full, after a change.
@@ -65,6 +83,7 @@ const (
 	Withdrawn = "withdrawn"
 	Embargoed = "embargoed"
 	Expired   = "expired"
+	Deleted   = "deleted" // only in the answer to a change that a deletion has followed
 )
 
 // States lists them all.
@@ -120,7 +139,11 @@ const (
 // TitlePage is a run of titles, most popular first. A walk lists once each title that does not change meanwhile.
 type TitlePage struct {
 	Titles []Title `json:"titles"`
-	Next   string  `json:"next"` // the value of "after" for the next page; empty on the last
+	// DiskBytes is what all titles take of the disks. It comes with `sort=disk`.
+	DiskBytes int64 `json:"disk_bytes,omitempty"`
+	// Unreached lists the nodes whose plays the `usage` lacks.
+	Unreached []string `json:"unreached,omitempty"`
+	Next      string   `json:"next"` // the value of "after" for the next page; empty on the last
 }
 
 // TitleChange adds or changes one title. A field that is left out keeps its value.
@@ -129,9 +152,12 @@ type TitleChange struct {
 	Popularity *float64 `json:"popularity,omitempty"`
 	// Source is an absolute path that every node can read, or an http, https or s3 URL.
 	// For a token for titles, it must lie below a --source-prefix.
-	Source  *string `json:"source,omitempty"`
-	Layout  string  `json:"layout,omitempty"`  // of the source's audio channels, such as "5.1 stereo"; it needs Source
-	Profile string  `json:"profile,omitempty"` // the name of its ladder, or "standard"; it needs Source
+	Source  *string  `json:"source,omitempty"`
+	Layout  string   `json:"layout,omitempty"`  // of the source's audio channels, such as "5.1 stereo"; it needs Source
+	Profile string   `json:"profile,omitempty"` // the name of its ladder, or "standard"; it needs Source
+	CopyOf  string   `json:"copy_of,omitempty"` // a title with the same film, whose restrictions this one is not meant to share
+	Take    []string `json:"take,omitempty"`    // the codes of the new tracks that go in, if a refusal has asked about them; it needs Source
+	Leave   []string `json:"leave,omitempty"`   // the codes of those that stay out
 	Preparation
 	Duration       *float64 `json:"duration,omitempty"`        // the seconds of a stand-in title
 	AvailableFrom  Date     `json:"available_from,omitempty"`  // such as 2031-03-01T20:00:00+01:00; null removes it
@@ -183,6 +209,10 @@ type Catalog struct {
 	Prefix string
 	// Profile, in place of those, stands for the titles that have an earlier definition of that profile.
 	Profile string
+	// IgnoreColumns names columns of the CSV that wick does not read, each as NAME or NAME=VALUE.
+	IgnoreColumns []string
+	// Take and Leave have the codes of the new tracks that a refusal asked about.
+	Take, Leave []string
 
 	Replace  bool // other media under a known id becomes a new revision
 	Undelete bool // so does any media under a deleted id
@@ -191,6 +221,8 @@ type Catalog struct {
 	DryRun   bool // nothing goes in, and the result says what would
 	Stage    bool // like Replace, but viewers get no new revision until it is promoted
 
+	// Confirm is the code of an earlier refusal, and says that none of the files which that named is a restricted film.
+	Confirm string
 	// Protect, if set, encrypts the titles from their first moment.
 	Protect *Protect
 	// Defaults has a known title keep its name, popularity and dates, and get only a date that it never had.
@@ -218,7 +250,7 @@ type ImportResult struct {
 	DifferingIDs []string `json:"differing_ids,omitempty"`
 
 	Changes []Change `json:"changes,omitempty"` // only of a dry run
-	Notes   []string `json:"notes,omitempty"`   // such as which columns or files were passed over
+	Notes   []string `json:"notes,omitempty"`   // such as which files were passed over
 }
 
 // Change is what an import would do to one title.
@@ -281,7 +313,12 @@ func (c *Client) Warm(ctx context.Context, ids []string) error {
 	return WarmTitles.do(ctx, c, IDs{ids})
 }
 
-// CancelWarm undoes Warm.
+// WarmPrepared is Warm for the titles' prepared ladders.
+func (c *Client) WarmPrepared(ctx context.Context, ids []string) error {
+	return PrepareTitles.do(ctx, c, IDs{ids})
+}
+
+// CancelWarm undoes Warm and WarmPrepared.
 func (c *Client) CancelWarm(ctx context.Context, ids []string) error {
 	return UnpinTitles.do(ctx, c, IDs{ids})
 }
@@ -302,9 +339,12 @@ func (c *Client) Delete(ctx context.Context, ids []string) error {
 }
 
 func (c Catalog) query() string {
-	query := url.Values{"base": {c.Base}}
+	query := url.Values{"base": {c.Base}, "ignore_column": c.IgnoreColumns, "take": c.Take, "leave": c.Leave}
 	if c.Prefix != "" {
 		query.Set("prefix", c.Prefix)
+	}
+	if c.Confirm != "" {
+		query.Set("confirm", c.Confirm)
 	}
 	if c.Profile != "" {
 		query.Set("profile", c.Profile)
@@ -321,7 +361,7 @@ func (c Catalog) query() string {
 }
 
 // Import adds or updates titles. It calls progress, which may be nil, as sources are probed.
-// A value that is set while it runs stands, and is no error: the result names its title.
+// A value that is set while it runs stands. The import then fails with a status of 412, and gives its result too.
 func (c *Client) Import(ctx context.Context, catalog Catalog, progress func(ImportProgress)) (result ImportResult, err error) {
 	c, err = c.forChange(ctx)
 	if err != nil {
@@ -344,7 +384,7 @@ func (c *Client) Import(ctx context.Context, catalog Catalog, progress func(Impo
 		}
 	})
 	if refusal, ok := errors.AsType[*Error](err); ok && refusal.Result != nil {
-		return *refusal.Result, nil
+		return *refusal.Result, err
 	}
 	return result, err
 }

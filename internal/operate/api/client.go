@@ -31,8 +31,6 @@ type Client struct {
 	HTTP *http.Client
 	// Patience is how long a call is repeated while the node answers 503. Zero means one try.
 	Patience time.Duration
-	// OnUnconfirmed, if set, hears during an upgrade of the old nodes that may not have a takedown or a revocation yet.
-	OnUnconfirmed func(nodes []string)
 	// OnUnsettled, if set, hears why a rotation of the admin token is not final yet.
 	OnUnsettled func(why string)
 
@@ -120,16 +118,14 @@ func (c *Client) Call(ctx context.Context, method, path string, request, reply a
 		}
 		body = bytes.NewReader(text)
 	}
-	if method == http.MethodGet || c.OnUnconfirmed == nil {
+	if method == http.MethodGet || c.OnUnsettled == nil {
 		return c.exchange(ctx, call{method, path, jsonType, jsonType, body}, c.into(reply))
 	}
 	return c.exchange(ctx, call{method, path, jsonType, jsonType, body}, func(body io.Reader) error {
 		var text bytes.Buffer
 		var lacking Unconfirmed
 		err := c.into(reply)(io.TeeReader(body, &text))
-		if json.Unmarshal(text.Bytes(), &lacking) == nil && len(lacking.Nodes) > 0 {
-			c.OnUnconfirmed(lacking.Nodes)
-		} else if lacking.Unsettled != "" && c.OnUnsettled != nil {
+		if json.Unmarshal(text.Bytes(), &lacking) == nil && lacking.Unsettled != "" {
 			c.OnUnsettled(lacking.Unsettled)
 		}
 		return err
@@ -138,17 +134,8 @@ func (c *Client) Call(ctx context.Context, method, path string, request, reply a
 
 // Unconfirmed is part of the answer to a takedown or a revocation.
 type Unconfirmed struct {
-	// Nodes lists, during an upgrade, the nodes of the last release that have not said that they have the change.
-	// One that is cut off goes on without it. Only a rotation of the admin token has this: other changes then get 503.
-	Nodes []string `json:"unconfirmed,omitempty"`
 	// Unsettled says why a rotation of the admin token must be repeated, with the new token, before it is final.
 	Unsettled string `json:"unsettled,omitempty"`
-}
-
-// NotConfirmedBy fails a takedown that nodes of release 0.4 may lack. They hold no read lease, so no wait would
-// make it final, and a script must not go on to purge its CDN.
-func NotConfirmedBy(nodes []string) error {
-	return fmt.Errorf("the change was made, but does not hold at %s yet: a node of release 0.4 serves on while it is cut off, so stop it, or repeat the command once it is back", strings.Join(nodes, ", "))
 }
 
 // into reads an answer as JSON, or discards it if reply is nil.

@@ -17,8 +17,6 @@ type ImportProgress struct {
 	BytesRead int64 `json:"bytes_read,omitempty"`
 	// Fraction goes from 0 to 1. Each source has an equal share of it, which fills as that is read.
 	Fraction float64 `json:"fraction,omitempty"`
-	// IgnoredColumns names the catalogue's columns that wick does not read, in a sentence.
-	IgnoredColumns string `json:"ignored_columns,omitempty"`
 }
 
 // ImportEvent is one line of an import's report. The last has Result or Error.

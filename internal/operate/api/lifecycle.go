@@ -82,7 +82,20 @@ func (c *Client) Reopen(ctx context.Context) (ReopenResult, error) {
 	return Reopen.call(ctx, c, None{})
 }
 
+// OthersRequest names the node with the highest id that anyone has heard of.
+type OthersRequest struct {
+	Member
+	// Joins has the names of joins in the operator's cluster file, by id, for a ledger that has lost them.
+	Joins map[string]string `json:"joins,omitempty"`
+}
+
+// Machine is one of the nodes that have had an id.
+type Machine struct {
+	ID   string `json:"id"`
+	Join string `json:"join,omitempty"` // the random name of its join; a founder has none
+}
+
 // RevokeOthers ends the certificate of every id up to that of newest, unless it is a member's. It needs the operator's cluster file.
-func (c *Client) RevokeOthers(ctx context.Context, newest Member) error {
-	return RevokeOthers.do(ctx, c, newest)
+func (c *Client) RevokeOthers(ctx context.Context, newest Member, joins map[string]string) error {
+	return RevokeOthers.do(ctx, c, OthersRequest{newest, joins})
 }

@@ -6,9 +6,12 @@ import (
 
 // ProfileDefinition says which tracks the titles of a profile get.
 type ProfileDefinition struct {
-	Rungs         []string `json:"rungs"`                    // such as 720p, 144p:100k:15fps or source
+	Rungs         []string `json:"rungs,omitempty"`          // such as 720p, 144p:100k:15fps or source
 	StereoBitrate string   `json:"stereo_bitrate,omitempty"` // such as 64k
 	PassAC3       bool     `json:"pass_ac3,omitempty"`       // pass AC-3 and E-AC-3 audio through
+	// Prepare names the ladders that idle slots make: h264, av1, both with a comma, or none. The default is h264. Given
+	// alone, it changes nothing else of a profile, which may then be "standard".
+	Prepare string `json:"prepare,omitempty"`
 }
 
 // NamedProfile is a ladder with its name, and the count of its titles.

@@ -20,8 +20,8 @@ type Protect struct {
 
 // GivenKey is a content key that the caller has. Its values are hexadecimal.
 type GivenKey struct {
-	// Tracks is audio, sd or hd. A key without it is for all the tracks that have no other.
-	Tracks string `json:"tracks,omitempty" enum:"audio,sd,hd"`
+	// Tracks is audio, sd, hd or uhd. A key without it is for all the tracks that have no other, but uhd then shares the key of hd.
+	Tracks string `json:"tracks,omitempty" enum:"audio,sd,hd,uhd"`
 	KID    string `json:"kid"`
 	Key    string `json:"key"`
 	IV     string `json:"iv,omitempty"`
@@ -51,7 +51,7 @@ type Protected struct {
 // KeyInUse is what is public about one of a protected title's keys.
 type KeyInUse struct {
 	Scheme  string   `json:"scheme" enum:"cbcs,cenc"`
-	Tracks  string   `json:"tracks" enum:"audio,sd,hd"`
+	Tracks  string   `json:"tracks" enum:"audio,sd,hd,uhd"`
 	KID     string   `json:"kid"`
 	IV      string   `json:"iv,omitempty"` // only cbcs has a constant one
 	Systems []string `json:"systems"`

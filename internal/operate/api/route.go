@@ -44,7 +44,7 @@ type Options struct {
 // Parameter is one that a query may have. A node refuses any other.
 type Parameter struct {
 	Name        string
-	Type        string // string, integer or boolean
+	Type        string // string, integer, boolean, or array for a string that may be repeated
 	Description string
 	Values      []string // all that it can be, if those are few
 }

@@ -11,11 +11,14 @@ var (
 		{"limit", "integer", "From 1 to 50,000. The default is 100.", nil},
 		{"state", "string", "List only the titles in this state.", States},
 		{"health", "string", "List only the revisions whose segments can't be made, all on one page.", []string{Broken}},
+		{"sort", "string", "With `disk`, list the titles that take the most of the disks, on one page. That reads every segment's record.", []string{"popularity", ByDisk}},
+		{"usage", "integer", "Add each title's source and `usage`, for which every node is asked.", one},
 		stale,
 	}})
 	// SearchTitles finds the 50 most popular titles whose name or id holds every word.
 	SearchTitles = route[None, Found]("searchTitles", "GET /search", Options{Role: RoleTitles, Query: []Parameter{
 		{"q", "string", "Up to 400 characters.", nil},
+		{"state", "string", "Find only the titles in this state.", States},
 		stale,
 	}})
 	// GetTitle gives a title's source, tracks, revisions, size and health. In the API's paths, a title's id stands
@@ -23,6 +26,7 @@ var (
 	GetTitle = route[None, Title]("getTitle", "GET /titles/{id}", Options{Role: RoleTitles, Query: []Parameter{
 		stale,
 		{"down", "string", "Nodes such as `n2,n3`, for `out_of_reach`.", nil},
+		{"usage", "integer", "Add `usage`, for which every node is asked.", one},
 	}})
 	// PutTitle adds or changes a title. It needs `source`, and answers once that has been read, with 201 if the
 	// title is new. With `duration` alone, the admin token makes a stand-in.
@@ -63,8 +67,13 @@ var (
 	GetDeletions = route[None, Deleting]("getDeletions", "GET /catalog/deletions", Options{Role: RoleTitles, Query: []Parameter{
 		{"title", "string", "A title whose `lost_revisions_at` to look for.", nil},
 	}})
+	// PruneTitles drops the copies of up to 2,000 titles, in all their revisions, and keeps their hashes. It answers
+	// after some seconds, and says how far it has come. With `idle`, a member that does not answer gives 409.
+	PruneTitles = route[PruneRequest, Pruned]("pruneTitles", "POST /catalog/prune", Options{})
 	// WarmTitles pins up to 10,000 titles at the head of prewarm, in this order.
 	WarmTitles = route[IDs, IDs]("warmTitles", "POST /warm", changesTitles)
+	// PrepareTitles does the same for the ladders that the titles' profiles prepare.
+	PrepareTitles = route[IDs, IDs]("prepareTitles", "POST /warm/prepared", changesTitles)
 	// UnpinTitles takes titles off the head of prewarm.
 	UnpinTitles = route[IDs, IDs]("unpinTitles", "POST /warm/cancel", changesTitles)
 )
@@ -118,9 +127,11 @@ var (
 	SignTitle = route[SignRequest, Signed]("signTitle", "POST /sign", Options{Role: RoleSign, WhileUpgrading: true})
 	// SignForThisNode gives a path that works for 15 minutes, on this node alone. It needs no majority.
 	SignForThisNode = route[None, Signed]("signForThisNode", "GET /titles/{id}/preview", Options{})
+	// RevokeSubjects ends the URLs that were signed for up to 1,000 accounts so far. Later ones work.
+	RevokeSubjects = route[Subjects, RevokedSubjects]("revokeSubjects", "POST /subjects/revoke", Options{Role: RoleSign, Decides: true, TakesDown: true, WhileUpgrading: true})
 	// ListKeys lists the signing keys.
 	ListKeys = route[None, Keys]("listKeys", "GET /keys", Options{Query: []Parameter{{"secrets", "integer", "Give their secrets too.", one}}})
-	// RotateKeys brings in a new signing key.
+	// RotateKeys brings in a new signing key. It needs `Wick-Place`.
 	RotateKeys = route[RotateRequest, Keys]("rotateKeys", "POST /keys/rotate", revokes)
 )
 
@@ -138,23 +149,22 @@ var (
 var (
 	// ListTokens lists every token but the admin's.
 	ListTokens = route[None, NamedTokens]("listTokens", "GET /tokens", Options{})
-	// CreateToken makes a token that has one role.
+	// CreateToken makes a token that has one role. It needs `Wick-Place`.
 	CreateToken = route[None, Token]("createToken", "POST /tokens/{name}", Options{Decides: true, Query: []Parameter{
-		{"role", "string", "The default is `titles`.", []string{string(RoleTitles), string(RoleSign), string(RoleWorker)}},
+		{"role", "string", "The default is `titles`.", []string{string(RoleTitles), string(RoleSign), string(RoleWorker), string(RoleEdge)}},
 	}})
-	// RevokeToken ends a named token, and lists the others.
-	RevokeToken = route[None, NamedTokens]("revokeToken", "DELETE /tokens/{name}", revokes)
+	// RevokeToken ends a named token and the URLs that it has signed, and lists the other tokens.
+	RevokeToken = route[None, NamedTokens]("revokeToken", "DELETE /tokens/{name}", Options{Decides: true, TakesDown: true, WhileUpgrading: true, Query: []Parameter{
+		{"grace", "integer", "Seconds for which its URLs still play. The token itself ends at once.", nil},
+	}})
 	// RotateToken gives a new admin token.
 	RotateToken = route[RotateRequest, Token]("rotateToken", "POST /token/rotate", revokes)
-	// TrustAuthority has every node accept the certificates of a further authority. It is the first step of
+	// BeginRotation stores what nodes on new cluster files can't derive. It is the first step of
 	// `wick secret rotate`, and needs the operator's cluster file too.
-	TrustAuthority = route[AuthorityRequest, None]("trustAuthority", "POST /authorities", Options{Decides: true, TakesDown: true})
-	// KeepAuthority ends all other authorities, and rotates the admin token and the signing keys. It is the last
-	// step of `wick secret rotate`, and needs the operator's cluster file too.
-	KeepAuthority = route[AuthorityRequest, None]("keepAuthority", "PUT /authorities", Options{Decides: true, TakesDown: true})
-	// LendTrust has the node trust further authorities while this request lasts, and answers once its ledger is current.
-	// `wick secret rotate` sends it to a node that has its new file, and no ledger that knows of the rotation.
-	LendTrust = route[TrustLoan, None]("lendTrust", "POST /authorities/loan", Options{ByClusterFile: true, WhileUpgrading: true})
+	BeginRotation = route[AuthorityRequest, None]("beginRotation", "POST /authorities", Options{Decides: true, TakesDown: true})
+	// FinishRotation ends all other authorities, and rotates the admin token and the signing keys. It is
+	// `wick secret rotate --finish`, and needs the operator's cluster file too.
+	FinishRotation = route[AuthorityRequest, RotationResult]("finishRotation", "PUT /authorities", Options{Decides: true, TakesDown: true})
 )
 
 // Monitoring
@@ -171,9 +181,13 @@ var (
 	ListWorkers = route[None, Workers]("listWorkers", "GET /workers", Options{})
 	// GetStarts gives the start times of the last five minutes.
 	GetStarts = route[None, Starts]("getStarts", "GET /starts", Options{})
+	// GetTraffic gives the viewers, the bytes sent and the bytes read from sources, now and by the hour.
+	GetTraffic = route[None, Traffic]("getTraffic", "GET /traffic", Options{Query: []Parameter{
+		{"hours", "integer", "From 1 to 1,488. The default is 24.", nil},
+	}})
 	// GetStory gathers one viewer's requests from all nodes, and says why it waited.
 	GetStory = route[None, Story]("getStory", "GET /story", Options{Query: []Parameter{
-		{"viewer", "string", "Its ticket, a URL with that, the id in that, its CMCD session id, or its IP address.", nil},
+		{"viewer", "string", "Its ticket, a URL with that, the id in that, its subject, its CMCD session id, or its IP address.", nil},
 	}})
 	// ListTroubledViewers lists the last 100 viewers who were late, stalled or refused.
 	ListTroubledViewers = route[None, TroubledViewers]("listTroubledViewers", "GET /troubled-viewers", Options{})
@@ -187,6 +201,8 @@ var (
 	RemoveNode = route[None, None]("removeNode", "DELETE /nodes/{id}", Options{Decides: true, WhileUpgrading: true, Query: []Parameter{
 		{"force", "integer", "Remove a node that is down, whatever it holds.", one},
 	}})
+	// SetZones puts hosts in zones. Repair then moves the copies that share one.
+	SetZones = route[ZonesRequest, None]("setZones", "PATCH /zones", Options{Decides: true})
 	// DrainNode begins to move a node's copies to others.
 	DrainNode = route[None, None]("drainNode", "PUT /nodes/{id}/drain", Options{Decides: true, WhileUpgrading: true})
 	// UndrainNode puts a node back in service.
@@ -206,6 +222,17 @@ var (
 	SetReadLease = route[ReadLease, ReadLease]("setReadLease", "PUT /read-lease", Options{Decides: true})
 )
 
+// Settings
+var (
+	// ListSettings gives what `wick config` shows.
+	ListSettings = route[None, Settings]("listSettings", "GET /config", Options{})
+	// SetSetting gives a setting a value for the whole cluster, and lists them all. It needs `Wick-Place`, unless the
+	// value only takes access away.
+	SetSetting = route[SettingRequest, Settings]("setSetting", "PUT /config/{name}", Options{Decides: true, TakesDown: true})
+	// UnsetSetting has the nodes go by their flags again. It needs `Wick-Place`.
+	UnsetSetting = route[None, Settings]("unsetSetting", "DELETE /config/{name}", Options{Decides: true, TakesDown: true})
+)
+
 // Backups and recovery
 var (
 	// GetBackup gives a backup of the ledger.
@@ -221,9 +248,13 @@ var (
 		{"others", "integer", "Nodes that are not among the members may still be running.", one},
 	}})
 	// RevokeOthers ends the certificate of every id up to the given one, unless it is a member's.
-	RevokeOthers = route[Member, None]("revokeOthers", "POST /recovery/revoke", Options{ByClusterFile: true, WhileUpgrading: true})
+	RevokeOthers = route[OthersRequest, None]("revokeOthers", "POST /recovery/revoke", Options{ByClusterFile: true, WhileUpgrading: true})
 	// Reopen has a recovered cluster serve media without a backup. It lists the archive and outwaits given-up nodes, however long that takes.
 	Reopen = route[None, ReopenResult]("reopen", "POST /recovery/reopen", Options{ByClusterFile: true})
+	// ServeAgain has a recovered cluster serve media, once the takedowns since its backup have been repeated.
+	ServeAgain = route[None, None]("serveAgain", "POST /recovery/serve", Options{ByClusterFile: true})
+	// AccountForNodes tells a recovered cluster of the nodes that may have taken no part, and of what became of them.
+	AccountForNodes = route[AbsentNodesRequest, AbsentNodes]("accountForNodes", "POST /recovery/absent", Options{ByClusterFile: true, WhileUpgrading: true})
 )
 
 var (
@@ -238,7 +269,11 @@ var (
 		{"base", "string", "The folder in which relative sources lie.", nil},
 		{"prefix", "string", "An s3 URL whose videos are imported in place of a body.", nil},
 		{"profile", "string", "In place of a body, the titles that have an earlier definition of this profile. Each gets the present one.", nil},
+		{"ignore_column", "array", "A column that wick does not read, as NAME, or as NAME=VALUE to make rows with another value bad. Any other filled one refuses the catalogue.", nil},
+		{"confirm", "string", "The code of an earlier refusal. It says that none of the new files which that named is a restricted film.", nil},
 		{"replace", "boolean", "Other media under a known id becomes a new revision.", nil},
+		{"take", "array", "The code of a new track that goes in. CODE=audio2 gives it the labels of that track.", nil},
+		{"leave", "array", "The code of a new track that stays out, as if it had been removed.", nil},
 		{"undelete", "boolean", "Deleted ids come back as new revisions.", nil},
 		{"skip_bad", "boolean", "Import the good rows and list the rest.", nil},
 		{"reencode", "boolean", "With `replace`, the same media becomes a new revision too.", nil},

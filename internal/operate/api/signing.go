@@ -14,6 +14,12 @@ const (
 // DefaultKeyGrace outlasts every URL that was signed with those defaults.
 const DefaultKeyGrace = 24 * time.Hour
 
+// The values of SignRequest.Priority.
+const (
+	PriorityNormal = "normal"
+	PriorityLow    = "low"
+)
+
 // SignRequest asks for a title's signed URL. Times are in seconds; zero takes the default.
 type SignRequest struct {
 	ID  string  `json:"id"`
@@ -24,6 +30,12 @@ type SignRequest struct {
 	Preview bool `json:"preview,omitempty"`
 	// MaxHeight keeps larger pictures from it.
 	MaxHeight int `json:"max_height,omitempty"`
+	// MinHeight has its viewer admitted to a ladder that reaches so many lines, or the title's top rung, or else refused.
+	MinHeight int `json:"min_height,omitempty"`
+	// Priority low has its viewer give up quality and admission before others.
+	Priority string `json:"priority,omitempty" enum:"normal,low"`
+	// Subject ties it to an account, by up to 128 bytes of text. Whoever has the URL can read that.
+	Subject string `json:"subject,omitempty"`
 }
 
 // Signed is the path of a master playlist, good at every node.

@@ -41,7 +41,8 @@ type TroubledViewers struct {
 
 // TroubledViewer counts what went wrong for one viewer.
 type TroubledViewer struct {
-	Viewer   string    `json:"viewer"` // its ticket's id, or else its CMCD session id, or else its address
+	Viewer   string    `json:"viewer"` // its ticket's id, or else its CMCD session id, its subject or its address
+	Subject  string    `json:"subject,omitempty"`
 	Title    string    `json:"title"`
 	Last     time.Time `json:"last"`
 	Late     int       `json:"late"`
@@ -49,7 +50,7 @@ type TroubledViewer struct {
 	Refusals int       `json:"refusals"`
 }
 
-// Story gathers a viewer's requests. The viewer is a ticket, a URL with one, its id, a CMCD session id or an address.
+// Story gathers a viewer's requests. The viewer is a ticket, a URL with one, its id, a subject, a CMCD session id or an address.
 func (c *Client) Story(ctx context.Context, viewer string) (Story, error) {
 	return GetStory.with("viewer", viewer).call(ctx, c, None{})
 }

@@ -3,6 +3,8 @@ package api
 import (
 	"context"
 	"errors"
+	"math"
+	"strconv"
 	"strings"
 	"time"
 
@@ -17,10 +19,11 @@ const (
 	RoleTitles Role = "titles" // manage titles
 	RoleSign   Role = "sign"   // sign URLs
 	RoleWorker Role = "worker" // run workers
+	RoleEdge   Role = "edge"   // check signed URLs at a CDN
 )
 
 // Roles lists them.
-var Roles = []Role{RoleTitles, RoleSign, RoleWorker}
+var Roles = []Role{RoleTitles, RoleSign, RoleWorker, RoleEdge}
 
 // NamedTokens lists the tokens that have a name and a role.
 type NamedTokens struct {
@@ -39,9 +42,18 @@ func (c *Client) CreateToken(ctx context.Context, name string, role Role) (strin
 	return created.Token, err
 }
 
-// RevokeToken ends a named token.
+// RevokeToken ends a named token, and the URLs that it has signed.
 func (c *Client) RevokeToken(ctx context.Context, name string) error {
-	return RevokeToken.at(name).do(ctx, c, None{})
+	return c.RevokeTokenWithGrace(ctx, name, 0)
+}
+
+// RevokeTokenWithGrace ends a named token at once, and the URLs that it has signed within the grace.
+func (c *Client) RevokeTokenWithGrace(ctx context.Context, name string, grace time.Duration) error {
+	seconds := "" // a node of version 9 knows no such parameter
+	if grace != 0 {
+		seconds = strconv.Itoa(int(math.Ceil(grace.Seconds())))
+	}
+	return RevokeToken.at(name).with("grace", seconds).do(ctx, c, None{})
 }
 
 // A worker has no cluster file, so its token ends in the authority by which it knows the members.
@@ -77,22 +89,18 @@ type AuthorityRequest struct {
 	Endorsement []byte `json:"endorsement,omitempty"`
 }
 
-// TrustAuthority has every node accept the certificates of a further authority.
-func (c *Client) TrustAuthority(ctx context.Context, next peer.Authority, endorsement []byte) error {
-	return TrustAuthority.do(ctx, c, AuthorityRequest{Authority: next, Endorsement: endorsement})
+// RotationResult is the end of a rotation.
+type RotationResult struct {
+	// LeftOut lists the members that were down. They can return only with their new files.
+	LeftOut []string `json:"left_out,omitempty"`
 }
 
-// KeepAuthority ends all authorities but one, and then rotates the admin token and the signing keys.
-func (c *Client) KeepAuthority(ctx context.Context, only peer.Authority, grace time.Duration) error {
-	return KeepAuthority.do(ctx, c, AuthorityRequest{Authority: only, Grace: grace.Seconds()})
+// BeginRotation readies the cluster for files of the next authority. It changes nobody's trust.
+func (c *Client) BeginRotation(ctx context.Context, next peer.Authority, endorsement []byte) error {
+	return BeginRotation.do(ctx, c, AuthorityRequest{Authority: next, Endorsement: endorsement})
 }
 
-// TrustLoan names the authorities that other members still run under.
-type TrustLoan struct {
-	Authorities []peer.Authority `json:"authorities"`
-}
-
-// LendTrust has a node trust further authorities until its ledger is current. It needs the operator's cluster file.
-func (c *Client) LendTrust(ctx context.Context, trusted []peer.Authority) error {
-	return LendTrust.do(ctx, c, TrustLoan{trusted})
+// FinishRotation ends all authorities but one, and then rotates the admin token and the signing keys.
+func (c *Client) FinishRotation(ctx context.Context, only peer.Authority, grace time.Duration) (RotationResult, error) {
+	return FinishRotation.call(ctx, c, AuthorityRequest{Authority: only, Grace: grace.Seconds()})
 }

@@ -20,6 +20,9 @@ type TrackLabels struct {
 type NewTrack struct {
 	Source string `json:"source"` // an absolute path or a URL
 	TrackLabels
+	// Take and Leave have the codes of the tracks that a refusal asked about.
+	Take  []string `json:"take,omitempty"`
+	Leave []string `json:"leave,omitempty"`
 }
 
 // TrackResult is the answer to a change of a title's tracks.

@@ -8,6 +8,8 @@ import (
 	"strings"
 	"syscall"
 	"time"
+
+	"github.com/wick-cluster/wick/internal/tcp"
 )
 
 // ErrInClear means that a call was not made, because its token would have crossed a network unencrypted.
@@ -36,7 +38,7 @@ func refuseRemote(_, address string, _ syscall.RawConn) error {
 
 func direct(check func(network, address string, _ syscall.RawConn) error) *http.Transport {
 	dialer := &net.Dialer{Timeout: 30 * time.Second, Control: check}
-	return &http.Transport{DialContext: dialer.DialContext, MaxIdleConnsPerHost: idlePerNode, IdleConnTimeout: 90 * time.Second}
+	return &http.Transport{DialContext: tcp.Dialer(dialer), MaxIdleConnsPerHost: idlePerNode, IdleConnTimeout: 90 * time.Second}
 }
 
 // Transport keeps a token off the network unless TLS covers it, and away from proxies. It judges

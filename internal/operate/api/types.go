@@ -28,6 +28,8 @@ type Segment struct {
 	Holders []string `json:"holders,omitempty"`
 	// Archived says that the archive has the segment, which may then have no holders.
 	Archived bool `json:"archived,omitempty"`
+	// Pruned says that the segment is not saved, but can be saved again only with this hash.
+	Pruned bool `json:"pruned,omitempty"`
 }
 
 // Cluster is the full picture: the status, and every node.
@@ -47,6 +49,11 @@ type Cluster struct {
 	// Recovered says that the cluster went on after a loss, and AwaitsRestore that it serves no media yet.
 	Recovered     bool `json:"recovered,omitempty"`
 	AwaitsRestore bool `json:"awaits_restore,omitempty"`
+	// ServesRestored comes with AwaitsRestore while a large restore has opened the titles that have their records.
+	ServesRestored bool `json:"serves_restored,omitempty"`
+	// AwaitsServe comes with AwaitsRestore once the backup is in, and only the operator's word is missing.
+	AwaitsServe *AwaitedServe `json:"awaits_serve,omitempty"`
+	AbsentNodes
 	// Disputed lists up to 1,000 titles that two ledgers decided differently, in an unknown order. The stricter value
 	// acts, and the cluster's own media plays, until an operator decides again.
 	Disputed []string `json:"disputed,omitempty"`
@@ -54,8 +61,12 @@ type Cluster struct {
 	Doubles []Double `json:"doubles,omitempty"`
 	// HalfRotated says that a rotation of the secret is under way, or was cut short.
 	HalfRotated bool `json:"half_rotated,omitempty"`
+	// OutdatedFiles lists the hosts whose cluster file still trusts a secret that has ended. It needs `health`.
+	OutdatedFiles []string `json:"outdated_files,omitempty"`
 	// FailingWebhooks names those that have an event which could not be delivered yet.
 	FailingWebhooks []string `json:"failing_webhooks,omitempty"`
+	// RemovalInDoubt lists the members that a lost ledger may have removed. They serve no viewers.
+	RemovalInDoubt []string `json:"removal_in_doubt,omitempty"`
 	// RemovedWithSecret lists the removed nodes whose cluster file still has the secret.
 	RemovedWithSecret []string `json:"removed_with_secret,omitempty"`
 	// Blank says that this node's ledger is empty.
@@ -68,6 +79,8 @@ type Cluster struct {
 	NewestVersion int `json:"newest_version"`
 	// Warming lists the titles that are pinned at the head of prewarm and not yet whole.
 	Warming []string `json:"warming"`
+	// Prepared lists the prepared forms that viewers are offered.
+	Prepared []PreparedShare `json:"prepared,omitempty"`
 	// LostFolders lists the nodes with a folder that is out of reach, and may have copies of deleted titles.
 	LostFolders []string `json:"lost_folders,omitempty"`
 	// Deleting is set until the last copy and record of every deleted title is gone, but for those.
@@ -77,6 +90,8 @@ type Cluster struct {
 	// Need is the share of the live slots that admitted viewers need.
 	Need float64 `json:"claimed"`
 	Full bool    `json:"door_closed"` // viewers who would add cold work are refused
+	// TooCostly counts those in Ladders whose titles' higher renditions even idle slots could not encode at the pace of play.
+	TooCostly int `json:"too_costly,omitempty"`
 	// Ladders counts the new viewers of about the last minute by the top of their ladder, such as "480p".
 	Ladders  map[string]int `json:"ladders"`
 	Nodes    []Node         `json:"nodes"`
@@ -92,6 +107,14 @@ type Cluster struct {
 	// Partial says why the coordinator's part (slots, queues, faults, failures) is missing, if it is.
 	Partial string `json:"partial,omitempty"`
 	Room    Room   `json:"room"`
+	// Backups is absent if none are scheduled.
+	Backups *Backups `json:"backups,omitempty"`
+	// Settings are those of `wick config`.
+	Settings []Setting `json:"settings,omitempty"`
+	// Shares is absent while the coordinator runs the only queue.
+	Shares []Share `json:"shares,omitempty"`
+	// Zones is absent if no host has a zone.
+	Zones *Zones `json:"zones,omitempty"`
 
 	// Only /api/v1/cluster?health=1 has these, since it asks every node.
 	Setbacks  []Setback `json:"setbacks,omitempty"`
@@ -112,10 +135,11 @@ type BrokenTitle struct {
 type Room struct {
 	Bytes        uint64 `json:"bytes"`
 	Lasts        int64  `json:"lasts,omitempty"`         // seconds, at the viewers' recent pace
+	Burst        bool   `json:"burst,omitempty"`         // that pace has lasted for under 15 minutes
 	Refusal      string `json:"refusal,omitempty"`       // why no segment can be saved now
 	Closed       bool   `json:"closed,omitempty"`        // new viewers of unsaved titles are refused
 	Evicted      uint64 `json:"evicted,omitempty"`       // segments that only the archive holds
-	Archive      string `json:"archive,omitempty"`       // the answering node's --archive
+	Archive      string `json:"archive,omitempty"`       // where the answering node evicts to
 	ArchiveFault string `json:"archive_fault,omitempty"` // why some node can't use the archive
 }
 
@@ -145,6 +169,7 @@ type ByClass struct {
 type Member struct {
 	ID       string `json:"id,omitempty"`
 	Host     string `json:"host"`
+	Zone     string `json:"zone,omitempty"`
 	URL      string `json:"url"`
 	PeerAddr string `json:"peer_addr"`
 }
@@ -152,6 +177,9 @@ type Member struct {
 // Node is a member and its state.
 type Node struct {
 	Member
+	// Join tells it from any other machine that has had its id. A founder has none.
+	Join string `json:"join,omitempty"`
+
 	Up       bool    `json:"up"`
 	Slots    int     `json:"slots"`
 	Busy     ByClass `json:"busy"`   // slots in use
@@ -225,6 +253,8 @@ type Remains struct {
 	Revoked        []string `json:"revoked,omitempty"` // as its ledger or its disk knows
 	// Joins names the machine that it means by an id, since a recovery can give an id out again.
 	Joins map[string]string `json:"joins,omitempty"`
+	// RevokedMachines has the removals of earlier machines too.
+	RevokedMachines []Machine `json:"revoked_machines,omitempty"`
 	// Its history shares the entries of Parent through Fork.
 	Parent string `json:"parent,omitempty"`
 	Fork   uint64 `json:"fork,omitempty"`
@@ -240,6 +270,8 @@ type Remains struct {
 	// New says that the node shows no trace of any cluster.
 	New           bool `json:"new,omitempty"`
 	AwaitsRestore bool `json:"awaits_restore,omitempty"`
+	// AwaitsServe is as in Cluster.
+	AwaitsServe *AwaitedServe `json:"awaits_serve,omitempty"`
 }
 
 // MembersRequest gives the members with which a cluster is founded or recovered.
@@ -270,7 +302,7 @@ type RestoreResult struct {
 	Unkeyed []string `json:"unkeyed,omitempty"`
 	// Disputed lists the titles that the status names as disputed after the restore.
 	Disputed []string `json:"disputed,omitempty"`
-	// DisputedSettings lists the webhooks and profiles that the cluster and the backup had each changed, in an unknown order.
+	// DisputedSettings lists the webhooks, profiles, zones and settings that the cluster and the backup had each changed, in an unknown order.
 	DisputedSettings []string `json:"disputed_settings,omitempty"`
 	// RemovedNodes lists the members that now leave the cluster, since the backup has removed their ids.
 	RemovedNodes []string `json:"removed_nodes,omitempty"`
@@ -283,6 +315,9 @@ type RestoreResult struct {
 	// Foreign says that the backup is not known to be this cluster's, so it deleted and revoked nothing.
 	Foreign  bool `json:"foreign,omitempty"`
 	Reopened bool `json:"reopened,omitempty"` // the cluster had waited for it
+	// AwaitsServe says that the cluster had waited for it, and now waits for the operator's word.
+	AwaitsServe *AwaitedServe `json:"awaits_serve,omitempty"`
+	AbsentNodes
 }
 
 // ReopenResult is the outcome of a recovery with no backup.
@@ -308,4 +343,11 @@ func (e *Error) Error() string { return e.Message }
 type Double struct {
 	ID string `json:"id"`
 	Of string `json:"of"`
+}
+
+// PreparedShare estimates what one prepared form does, from a sample of the titles by their popularity.
+type PreparedShare struct {
+	Form    string  `json:"form"`
+	Viewers float64 `json:"viewers"` // the share who are offered it
+	Saves   float64 `json:"saves"`   // the share of all video's bits that devices which play it are spared
 }

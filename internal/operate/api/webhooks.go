@@ -27,12 +27,12 @@ type WebhookRequest struct {
 
 // Event is the body of a request to a webhook, in the form of Standard Webhooks.
 type Event struct {
-	Type      string    `json:"type" enum:"title.ready,title.broken,title.warm,title.withdrawn,title.gone"`
+	Type      string    `json:"type" enum:"title.ready,title.broken,title.warm,title.withdrawn,title.gone,catalog.resync"`
 	Timestamp time.Time `json:"timestamp"` // when the coordinator noticed it
 	Data      EventData `json:"data"`
 }
 
-// EventData names the title that an event is about.
+// EventData names the title that an event is about. In a catalog.resync, the id is empty.
 type EventData struct {
 	ID       media.TitleID `json:"id"`
 	Revision int           `json:"revision,omitempty"` // the one that viewers get; for title.warm, the one that was warmed

@@ -17,6 +17,8 @@ const (
 	maxNames = 8
 	// roomWarning matches the alert WickRoomRunsOut.
 	roomWarning = 72 * time.Hour
+	// burstWarning replaces it for a pace of some minutes. One viewer of a demo would fill a laptop in some hours.
+	burstWarning = time.Hour
 )
 
 // List gives one line for each problem, gravest first. With all, it cuts no list of names short.
@@ -31,9 +33,18 @@ func List(c api.Cluster, all bool) []string {
 		}
 	}
 	note(len(c.Apart) > 0, "The cluster is split: %s follows history %s, and these nodes another: %s.", c.Node, c.History, Names(c.Apart, all))
-	note(c.AwaitsRestore, `The cluster was recovered, and serves no media until "wick ledger restore", or "wick recover --no-backup" if there is no backup.`)
-	note(len(c.Disputed) > 0, "A backup or a disk disagrees with the cluster about %s, and the stricter value acts. Release or withdraw them, set their dates, or import them again.", Names(c.Disputed, all))
-	note(len(c.Doubles) > 0, "These titles play a film that another title restricts: %s. Restrict them too, or delete whichever of the two is not wanted.", Names(doubles(c), all))
+	if c.AwaitsServe != nil {
+		note(true, "%s", c.AwaitsServe.Advice())
+	}
+	for _, line := range c.Warnings() {
+		note(true, "%s", line)
+	}
+	note(c.ServesRestored, `The cluster was recovered, and serves only the titles whose records are restored. If "wick ledger restore" is no longer running, repeat it.`)
+	note(c.AwaitsRestore && c.AwaitsServe == nil && !c.ServesRestored, `The cluster was recovered, and serves no media until "wick ledger restore", or "wick recover --no-backup" if there is no backup.`)
+	for _, n := range c.Nodes {
+		note(slices.Contains(c.RemovalInDoubt, n.ID), `A backup or a disk has the removal of a node %[1]s, which may be this one or an earlier one, so it serves no viewers. `+
+			`Run "wick remove %[1]s", or keep it by repeating its "wick join --remote --host %[2]s".`, n.ID, n.Host)
+	}
 	lost := c.Partial != "" && len(c.Unreached) > 0 && 2*len(votersAmong(c, c.Unreached)) >= len(voters(c))
 	note(lost, "The majority is lost: %s can't reach %s.", c.Node, Names(c.Unreached, all))
 	note(c.Coordinator == "", "No coordinator: %s.", serviceWithoutCoordinator(c))
@@ -45,12 +56,17 @@ func List(c api.Cluster, all bool) []string {
 	note(c.Room.Closed && c.Room.Refusal == "", "The disks' last room is kept for those who are watching: new viewers of unsaved titles are refused.")
 	note(c.Full, "Viewers need every slot: new viewers of cold titles are refused.")
 	note(shortLadders(c) != "", "%s", shortLadders(c))
+	for _, zone := range downZones(c) {
+		note(true, "Zone %s is down. Repair waits for it for 20 times --repair-grace, by default 10 minutes.", zone)
+	}
 	for _, alike := range GroupBy(c.Nodes, troubleOf) {
 		note(troubleOf(alike[0]) != "" && c.Partial == "", "%s: %s", Names(ids(alike, func(api.Node) bool { return true }), all), troubleOf(alike[0]))
 	}
 	for _, line := range workersOutOfService(c.Fleet, all) {
 		note(true, "%s", line)
 	}
+	note(len(c.Disputed) > 0, "A backup or a disk disagrees with the cluster about %s, and the stricter value acts. Release or withdraw them, set their dates, or import them again.", Names(c.Disputed, all))
+	note(len(c.Doubles) > 0, "These titles play a film that another title restricts: %s. Restrict them too, or delete whichever of the two is not wanted.", Names(doubles(c), all))
 	note(len(c.Suspect) > 0, "These titles may have wrong bytes: %s. Import them again with --replace --reencode.", Names(c.Suspect, all))
 	note(c.UnderReplicated > 0, "Short of a copy: up to %s.", Count(shortOfACopy(c), "segment"))
 	note(c.Room.ArchiveFault != "", "The archive fails on %s", c.Room.ArchiveFault)
@@ -60,17 +76,26 @@ func List(c api.Cluster, all bool) []string {
 		}
 	}
 	lasts := time.Duration(c.Room.Lasts) * time.Second
-	note(lasts > 0 && lasts < roomWarning, "At the viewers' pace, the disks are full in %s.", Span(lasts))
+	horizon := map[bool]time.Duration{false: roomWarning, true: burstWarning}[c.Room.Burst]
+	note(lasts > 0 && lasts < horizon, "At the viewers' pace, the disks are full in %s.", Span(lasts))
+	note(backupTrouble(c.Backups) != "", "%s", backupTrouble(c.Backups))
 	note(c.Restoring, "A ledger restore is running. If it was cut short, run it again.")
 	note(len(c.FailingWebhooks) > 0, `These webhooks fail: %s. "wick webhook list" says why.`, Names(c.FailingWebhooks, all))
-	note(c.HalfRotated, `A rotation of the secret is unfinished, so the old one may still work: run "wick secret rotate" again, and give every node its file.`)
-	note(len(c.RemovedWithSecret) > 0, `The secret is older than the removal of %s, whose cluster file had it. That file keeps every right until "wick secret rotate --grace 0".`, Names(c.RemovedWithSecret, all))
+	note(c.HalfRotated, `A rotation of the secret is unfinished, so the old one still works: give every machine its new file, and run "wick restart" and "wick secret rotate --finish".`)
+	note(len(c.OutdatedFiles) > 0, `The cluster files on these hosts still trust a secret that has ended: %s. Copy the newest ones there. That needs no restart.`, Names(c.OutdatedFiles, all))
+	note(len(c.RemovedWithSecret) > 0, `The secret is older than the removal of %s, whose cluster file had it. That file keeps every right until you run "wick secret rotate", and finish that with --grace 0.`, Names(c.RemovedWithSecret, all))
 	// A ledger that is empty or stale says nothing of what the members run.
 	newest := newestVersion(c)
 	older := ids(c.Nodes, func(n api.Node) bool { return n.Reads < newest })
 	note(len(older) > 0 && c.Coordinator != "" && c.Unready == "", "An upgrade is unfinished. The cluster stays at version %d until these nodes run the new program: %s.", c.Version, Names(older, all))
 	for _, host := range decidingHosts(c) {
 		note(true, "Host %s has %d of the %d votes, so its loss would end the majority. Add nodes on other machines, or remove some of its own.", host[0].Host, len(host), len(voters(c)))
+	}
+	if c.Zones != nil {
+		note(c.Zones.Risk != "" && c.Partial == "", "The cluster may not survive the loss of a zone: %s.", c.Zones.Risk)
+	}
+	for _, line := range FlagTroubles(c.Settings, all) {
+		note(true, "%s", line)
 	}
 	note(c.PrewarmPaused, "Prewarm is paused.")
 	for i, t := range c.Broken {

@@ -23,6 +23,12 @@ func TestANodeWithoutAReadLeaseClaimsToServeNothing(t *testing.T) {
 	require.Contains(t, List(api.Cluster{Node: "n1", ReadLeaseLeft: 20}, false)[0], "serves saved ones until its read lease runs out in 20s")
 }
 
+func TestAFewMinutesOfViewingWarnOnlyOfDisksThatAreAboutToFill(t *testing.T) {
+	for room, warns := range map[api.Room]bool{{Lasts: 5 * 3600, Burst: true}: false, {Lasts: 5 * 3600}: true, {Lasts: 1800, Burst: true}: true} {
+		require.Equal(t, warns, len(List(api.Cluster{Coordinator: "n1", Room: room}, false)) > 0, room)
+	}
+}
+
 func TestPresentTroubleComesBeforeThatOfTheLastMinute(t *testing.T) {
 	c := api.Cluster{Coordinator: "n1", PrewarmPaused: true, Setbacks: []api.Setback{{Cause: "there is no majority", Count: 2}}}
 	require.Equal(t, []string{

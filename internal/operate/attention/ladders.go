@@ -21,6 +21,10 @@ func shortLadders(c api.Cluster) string {
 	if short == 0 || 100*short < all {
 		return ""
 	}
-	return fmt.Sprintf("Slots are short, so viewers of titles that are neither saved nor shared get a short ladder: %d of the last minute's %d (%s).",
-		short, all, strings.Join(tops, ", "))
+	counts := fmt.Sprintf("%d of the last minute's %d (%s)", short, all, strings.Join(tops, ", "))
+	if 2*c.TooCostly >= short {
+		return fmt.Sprintf("Even idle, these nodes can't encode some titles' higher renditions as fast as they play, so their viewers get a short ladder: %s. "+
+			"Give each node more slots, or save those titles first with \"wick warm ID\".", counts)
+	}
+	return fmt.Sprintf("Slots are short, so viewers of titles that are neither saved nor shared get a short ladder: %s.", counts)
 }

@@ -14,6 +14,7 @@ import (
 	"os"
 	"slices"
 	"strconv"
+	"time"
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/cluster/peer"
@@ -25,6 +26,9 @@ const (
 	// Releases up to 0.4 wrote versions 1 and 2, and every machine had the same file.
 	lastSharedVersion = 2
 	version           = 3
+	// Only a file in the middle of a rotation has rotatingVersion. An earlier program would pass over its outgoing
+	// authorities, and so shut half of the cluster out.
+	rotatingVersion = 4
 )
 
 // Limits on a cluster's shape and profile.
@@ -43,17 +47,23 @@ type File struct {
 	Public  bool // media needs no signed URL, even beyond loopback
 	Profile media.StandIn
 	Members []member.Member
+	// Joins has the random names of the members' joins, by id. They go into the certificates that the operator's file issues.
+	Joins map[string]string
+	// Created is when the cluster was first described. It is zero in a machine's file, and in those of earlier releases.
+	Created time.Time
 }
 
 // stored is a File as JSON.
 type stored struct {
 	Version int `json:"version"`
 	Secrets
-	Next    peer.Secret  `json:"next_secret,omitzero"` // only release 0.4 and older wrote it
-	Machine *Machine     `json:"machine,omitempty"`
-	Public  bool         `json:"public"`
-	Profile api.Profile  `json:"stand_in"`
-	Members []api.Member `json:"members"`
+	Next    peer.Secret       `json:"next_secret,omitzero"` // only release 0.4 and older wrote it
+	Machine *Machine          `json:"machine,omitempty"`
+	Public  bool              `json:"public"`
+	Profile api.Profile       `json:"stand_in"`
+	Members []api.Member      `json:"members"`
+	Joins   map[string]string `json:"joins,omitempty"`
+	Created time.Time         `json:"created,omitzero"`
 }
 
 // Load reads and checks a cluster file.
@@ -85,8 +95,8 @@ func parse(text []byte) (*File, error) {
 	}
 	hasSecret := s.Secret != peer.Secret{}
 	switch {
-	case s.Version > version:
-		return nil, fmt.Errorf("it has version %d, and this wick reads up to version %d", s.Version, version)
+	case s.Version > rotatingVersion:
+		return nil, fmt.Errorf("it has version %d, and this wick reads up to version %d", s.Version, rotatingVersion)
 	case s.Version < 1 || hasSecret == (s.Machine != nil):
 		return nil, errors.New(`it has no version or no secret: give a file that "wick init" wrote`)
 	case s.Next != peer.Secret{}:
@@ -97,7 +107,7 @@ func parse(text []byte) (*File, error) {
 	if err != nil {
 		return nil, err
 	}
-	f := &File{Secrets: s.Secrets, Machine: s.Machine, Public: s.Public, Profile: media.StandIn(s.Profile), Members: members}
+	f := &File{Secrets: s.Secrets, Machine: s.Machine, Public: s.Public, Profile: media.StandIn(s.Profile), Members: members, Joins: s.Joins, Created: s.Created}
 	return f, f.Validate()
 }
 
@@ -106,9 +116,14 @@ func (f *File) Save(path string) error {
 	if err := f.Validate(); err != nil {
 		return err
 	}
-	s := stored{Version: version, Secrets: f.Secrets, Machine: f.Machine, Public: f.Public, Profile: api.Profile(f.Profile), Members: DescribeAll(f.Members)}
+	s := stored{
+		Version: version, Secrets: f.Secrets, Machine: f.Machine, Public: f.Public, Profile: api.Profile(f.Profile),
+		Members: DescribeAll(f.Members), Joins: f.Joins, Created: f.Created,
+	}
 	if f.Shared {
 		s.Version = lastSharedVersion
+	} else if f.isRotating() {
+		s.Version = rotatingVersion
 	}
 	return WriteJSON(path, s)
 }
@@ -134,6 +149,14 @@ func (f *File) Validate() error {
 				return fmt.Errorf("%s is listed twice", name)
 			}
 			taken[name] = true
+		}
+	}
+	if err := checkOneZoneAHost(f.Members); err != nil {
+		return err
+	}
+	for id, join := range f.Joins {
+		if !plainName(join) {
+			return fmt.Errorf("the join of %s must be named by letters and digits", id)
 		}
 	}
 	if f.Machine != nil {
@@ -163,7 +186,7 @@ func (f *File) Member(id member.ID) (member.Member, bool) {
 
 // Describe is a member as the file and the API spell it.
 func Describe(m member.Member) api.Member {
-	return api.Member{ID: m.ID.String(), Host: m.Host, URL: m.URL, PeerAddr: m.PeerAddr}
+	return api.Member{ID: m.ID.String(), Host: m.Host, Zone: m.Zone, URL: m.URL, PeerAddr: m.PeerAddr}
 }
 
 // DescribeAll is Describe for a list.
@@ -198,13 +221,16 @@ func ParseMember(m api.Member) (member.Member, error) {
 	if !plainName(m.Host) {
 		return member.Member{}, fmt.Errorf("%s: host %q must be letters, digits, dots, colons, dashes and underscores", id, m.Host)
 	}
+	if err := CheckZone(m.Zone); err != nil {
+		return member.Member{}, fmt.Errorf("%s: %w", id, err)
+	}
 	if !validAddress(m.PeerAddr) {
 		return member.Member{}, fmt.Errorf("%s: peer address %q is not a host and a port", id, m.PeerAddr)
 	}
 	if u, err := url.Parse(m.URL); err != nil || m.URL != "http://"+u.Host || !validAddress(u.Host) {
 		return member.Member{}, fmt.Errorf("%s: URL %q is not like http://host:8400", id, m.URL)
 	}
-	return member.Member{ID: id, Host: m.Host, URL: m.URL, PeerAddr: m.PeerAddr}, nil
+	return member.Member{ID: id, Host: m.Host, Zone: m.Zone, URL: m.URL, PeerAddr: m.PeerAddr}, nil
 }
 
 // maxID keeps sets of nodes, which are bitmaps, small.

@@ -43,7 +43,7 @@ func TestSavedFileLoadsAndIsPrivate(t *testing.T) {
 func TestBadFilesNameTheCause(t *testing.T) {
 	good := sampleText(t)
 	for _, c := range []struct{ old, replacement, cause string }{
-		{`"version": 3`, `"version": 4`, "has version 4"},
+		{`"version": 3`, `"version": 5`, "has version 5"},
 		{`"secret"`, `"token"`, "no secret"},
 		{`"n2"`, `"n1"`, "n1 is listed twice"},
 		{`"n2"`, `"two"`, "not a node id"},

@@ -7,6 +7,7 @@ import (
 	"net"
 	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
 )
@@ -30,18 +31,65 @@ func OnLoopback(nodes, hosts, firstPort int) ([]member.Member, error) {
 }
 
 // OnMachines lays out so many nodes on each machine. A machine's name is both its address and its label.
+// It may end in "@" and its zone.
 func OnMachines(names []string, nodesEach, firstPort int) (members []member.Member, err error) {
 	for _, name := range names {
-		here, err := OnMachine(name, name, nodesEach, firstPort)
+		host, zone, err := CutZone(name)
+		if err != nil {
+			return nil, err
+		}
+		here, err := OnMachine(host, host, nodesEach, firstPort)
 		if err != nil {
 			return nil, err
 		}
 		for _, m := range here {
-			m.ID = member.ID(len(members) + 1)
+			m.ID, m.Zone = member.ID(len(members)+1), zone
 			members = append(members, m)
 		}
 	}
 	return members, checkSize(len(members))
+}
+
+// OfNodes lays out nodes that are described one by one, as in "n4=delta:8400". One with no port has the given one.
+func OfNodes(nodes []string, defaultPort int) (members []member.Member, err error) {
+	for _, node := range nodes {
+		m, err := parseNode(node, defaultPort)
+		if err != nil {
+			return nil, fmt.Errorf("%q: %w; describe every node as in n4=delta:8400", node, err)
+		}
+		members = append(members, m)
+	}
+	sortByID(members)
+	return members, checkSize(len(members))
+}
+
+func parseNode(node string, port int) (member.Member, error) {
+	node, zone, err := CutZone(node)
+	if err != nil {
+		return member.Member{}, err
+	}
+	name, host, _ := strings.Cut(node, "=")
+	id, err := member.ParseID(name)
+	if err != nil {
+		return member.Member{}, err
+	}
+	if before, digits, err := net.SplitHostPort(host); err == nil {
+		host = before
+		port, err = strconv.Atoi(digits)
+		if err != nil {
+			return member.Member{}, fmt.Errorf("%q is not a port", digits)
+		}
+	}
+	alone, err := OnMachine(host, host, 1, port)
+	if err != nil {
+		return member.Member{}, err
+	}
+	alone[0].ID, alone[0].Zone = id, zone
+	return ParseMember(Describe(alone[0]))
+}
+
+func sortByID(members []member.Member) {
+	slices.SortFunc(members, func(a, b member.Member) int { return cmp.Compare(a.ID, b.ID) })
 }
 
 // Renumber gives nodes the ids that they have in an existing cluster, and puts them in that order.
@@ -55,7 +103,7 @@ func Renumber(members []member.Member, ids []string) (err error) {
 			return err
 		}
 	}
-	slices.SortFunc(members, func(a, b member.Member) int { return cmp.Compare(a.ID, b.ID) })
+	sortByID(members)
 	return nil
 }
 

@@ -18,6 +18,8 @@ type Machine struct {
 	Host string `json:"host"`
 	Identity
 	Nodes map[string]NodeKey `json:"nodes"` // by id
+	// Outgoing has the authorities that the machine trusts too, until a rotation has finished.
+	Outgoing []peer.CrossCertificate `json:"outgoing_authorities,omitempty"`
 }
 
 // NodeKey is one node's private key, and the authority's certificate for it.
@@ -27,13 +29,18 @@ type NodeKey struct {
 }
 
 func (m *Machine) credential(key NodeKey) peer.Credential {
-	return peer.Credential{Authority: m.Authority, Key: key.Key, Chain: [][]byte{key.Certificate}}
+	return peer.Credential{Authority: m.Authority, Key: key.Key, Chain: [][]byte{key.Certificate}, Outgoing: m.Outgoing}
 }
 
 func (m *Machine) validate() error {
 	hasMarks := plainName(m.FolderMark) && plainName(m.ArchiveMark) && plainName(m.BackupMark)
 	if !hasMarks || !m.BackupKey.Usable() || !m.TokenKey.Usable() {
 		return errors.New("a mark or a public key of the cluster is missing")
+	}
+	for _, cross := range m.Outgoing {
+		if err := cross.Check(m.Authority); err != nil {
+			return fmt.Errorf("the certificate of an outgoing authority: %w", err)
+		}
 	}
 	for name, key := range m.Nodes {
 		id, err := m.credential(key).ID()
@@ -50,13 +57,28 @@ func (m *Machine) validate() error {
 // Credential is what a node proves its id with. The operator's file can issue one for any node.
 func (f *File) Credential(id member.ID) (peer.Credential, error) {
 	if f.Machine == nil {
-		return f.Secret.Issue(id), nil
+		return f.issue(id), nil
 	}
 	key, has := f.Machine.Nodes[id.String()]
 	if !has {
 		return peer.Credential{}, fmt.Errorf("the cluster file is that of %s, and has no key for %s", f.Machine.Host, id)
 	}
 	return f.Machine.credential(key), nil
+}
+
+// issue needs the operator's file.
+func (f *File) issue(id member.ID) peer.Credential {
+	credential := f.Secret.IssueForJoin(id, f.Joins[id.String()])
+	credential.Outgoing = f.crossCertificates()
+	return credential
+}
+
+// isRotating reports whether the file trusts an outgoing authority.
+func (f *File) isRotating() bool {
+	if f.Machine != nil {
+		return len(f.Machine.Outgoing) > 0
+	}
+	return len(f.Outgoing) > 0
 }
 
 // OnlyNode is the id of the one node that the file can run, or "" if it can run several.
@@ -69,10 +91,10 @@ func (f *File) OnlyNode() string {
 
 // ForMachine issues a machine's file from the operator's.
 func (f *File) ForMachine(host string) *File {
-	machine := &Machine{Host: host, Identity: f.Identity(), Nodes: map[string]NodeKey{}}
+	machine := &Machine{Host: host, Identity: f.Identity(), Nodes: map[string]NodeKey{}, Outgoing: f.crossCertificates()}
 	for _, m := range f.Members {
 		if m.Host == host {
-			issued := f.Secret.Issue(m.ID)
+			issued := f.issue(m.ID)
 			machine.Nodes[m.ID.String()] = NodeKey{Key: issued.Key, Certificate: issued.Chain[0]}
 		}
 	}

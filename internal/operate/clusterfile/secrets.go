@@ -14,14 +14,15 @@ import (
 type Secrets struct {
 	Secret peer.Secret `json:"secret,omitzero"`
 	Old    []OldSecret `json:"old_secrets,omitempty"` // oldest first
-	// Outgoing are the authorities that nodes may still run under, until a rotation has finished.
+	// Outgoing are the authorities that nodes may still run under, until a rotation has finished. Their secrets
+	// are among the Old. The file trusts them, and so does every machine's that it issues.
 	Outgoing []peer.Authority `json:"outgoing_authorities,omitempty"`
 	// Shared says that the file is from release 0.4 or older. Every machine then has the secret, and
 	// the tokens and signing keys of that time derive from it. A rotation ends both.
 	Shared bool `json:"-"`
 }
 
-// OldSecret lets nobody in. It is kept because it marks the folders and opens the backups of its time.
+// OldSecret lets nobody in, unless it is Outgoing. It is kept because it marks the folders and opens the backups of its time.
 type OldSecret struct {
 	Secret peer.Secret `json:"secret"`
 	// Until is, in a shared file, when the tokens and signing keys that derive from it stop working.
@@ -47,6 +48,31 @@ func (s Secrets) Rotated() Secrets {
 		next.Old = append(next.Old, OldSecret{Secret: secret})
 	}
 	return next
+}
+
+func (s Secrets) outgoingSecrets() (outgoing []peer.Secret) {
+	for _, old := range s.Old {
+		if slices.Contains(s.Outgoing, old.Secret.Authority()) {
+			outgoing = append(outgoing, old.Secret)
+		}
+	}
+	return outgoing
+}
+
+// crossCertificates have each outgoing secret vouch for the present one.
+func (s Secrets) crossCertificates() (all []peer.CrossCertificate) {
+	for _, secret := range s.outgoingSecrets() {
+		all = append(all, secret.CrossSign(s.Secret.Authority()))
+	}
+	return all
+}
+
+// Endorsement is the last secret's word to workers that the present one follows it. It is nil if none came before.
+func (s Secrets) Endorsement() []byte {
+	if len(s.Old) == 0 {
+		return nil
+	}
+	return s.Old[len(s.Old)-1].Secret.Endorse(s.Secret.Authority())
 }
 
 // Identity is what a node must know of the cluster's secrets. None of it is secret.

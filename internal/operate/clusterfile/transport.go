@@ -35,10 +35,22 @@ func (f *File) Client(server, token string) *api.Client {
 // It is a signature of the request's token, and so ends with that.
 const holderHeader = "Wick-Holder"
 
+// maxHolderSignatures is one for the new secret of a rotation, and one for the old.
+const maxHolderSignatures = 2
+
+func (f *File) signAsHolder(r *http.Request) {
+	for _, secret := range append([]peer.Secret{f.Secret}, f.outgoingSecrets()...) {
+		r.Header.Add(holderHeader, hex.EncodeToString(secret.Sign(r.Header.Get("Authorization"))))
+	}
+}
+
 // HeldBy reports whether a request over https came from a Client of the operator's file.
 func (f *File) HeldBy(r *http.Request) bool {
-	signature, err := hex.DecodeString(r.Header.Get(holderHeader))
-	return err == nil && len(signature) > 0 && f.Identity().Authority.Signed(r.Header.Get("Authorization"), signature)
+	signatures := r.Header.Values(holderHeader)
+	return slices.ContainsFunc(signatures[:min(len(signatures), maxHolderSignatures)], func(text string) bool {
+		signature, err := hex.DecodeString(text)
+		return err == nil && f.Identity().Authority.Signed(r.Header.Get("Authorization"), signature)
+	})
 }
 
 // backupKeyHeader lends a node the keys that open a backup, for one restore.
@@ -76,7 +88,7 @@ func (t *transport) RoundTrip(r *http.Request) (*http.Response, error) {
 		}
 	}
 	if r.URL.Scheme == "https" {
-		r.Header.Set(holderHeader, hex.EncodeToString(t.file.Secret.Sign(r.Header.Get("Authorization"))))
+		t.file.signAsHolder(r)
 		return api.Transport{}.RoundTrip(r)
 	}
 	if !strings.HasPrefix(r.URL.Path, "/api/") { // which alone needs the token
@@ -156,7 +168,7 @@ func (d *destination) dialByAnyWay(ctx context.Context, node member.Member) (net
 	if via.ID == node.ID {
 		return d.dialNode(ctx, *via)
 	}
-	conn, err := peer.DialAsOperatorThrough(ctx, d.file.Secret, *via, node.ID, d.file.Outgoing...)
+	conn, err := peer.DialAsOperatorThrough(ctx, d.file.issue(member.Operator), *via, node.ID)
 	if err != nil {
 		return nil, fmt.Errorf("%w; and by way of %s: %w", directErr, via.ID, err)
 	}
@@ -164,7 +176,7 @@ func (d *destination) dialByAnyWay(ctx context.Context, node member.Member) (net
 }
 
 func (d *destination) dialNode(ctx context.Context, node member.Member) (net.Conn, error) {
-	conn, err := peer.DialAsOperator(ctx, d.file.Secret, node, d.file.Outgoing...)
+	conn, err := peer.DialAsOperator(ctx, d.file.issue(member.Operator), node)
 	if _, foreign := errors.AsType[x509.UnknownAuthorityError](err); foreign {
 		err = ErrOtherSecret
 	}

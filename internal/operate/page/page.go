@@ -5,6 +5,7 @@ package page
 import (
 	"bytes"
 	"embed"
+	"html"
 	"net/http"
 	"strings"
 	"time"
@@ -20,15 +21,20 @@ var files embed.FS
 // assetRoot starts the path of every file but the page itself.
 const assetRoot = "/page/"
 
-// policy lets the page run its own scripts, and talk to this node alone.
+// policy lets the page run its own scripts, and talk only to this node and to the licence servers, which follow it.
+// The page holds the admin token, so it must not be able to reach just any site.
 const policy = "default-src 'none'; script-src 'self'; " +
-	"style-src 'self'; img-src 'self' data:; connect-src 'self'; media-src 'self' blob: data:; worker-src blob:; " +
-	"base-uri 'none'; form-action 'none'; frame-ancestors 'none'"
+	"style-src 'self'; img-src 'self' data:; media-src 'self' blob: data:; worker-src blob:; " +
+	"base-uri 'none'; form-action 'none'; frame-ancestors 'none'; connect-src 'self'"
 
-// Mount adds the page to a node's routes.
-func Mount(mux *http.ServeMux) {
-	mux.HandleFunc("GET /{$}", serve)
-	mux.HandleFunc("GET "+assetRoot+"{name...}", serve)
+// sitesMark is where index.html gets the sites that its policy allows, since a script can't read the policy.
+const sitesMark = "{{licence sites}}"
+
+// Mount adds the page to a node's routes. licenceSites gives the origins of the licence servers.
+func Mount(mux *http.ServeMux, licenceSites func() []string) {
+	handle := func(w http.ResponseWriter, r *http.Request) { serve(w, r, strings.Join(licenceSites(), " ")) }
+	mux.HandleFunc("GET /{$}", handle)
+	mux.HandleFunc("GET "+assetRoot+"{name...}", handle)
 }
 
 // NotFound is a 404 that no cache may keep.
@@ -37,7 +43,7 @@ func NotFound(w http.ResponseWriter, r *http.Request) {
 	http.NotFound(w, r)
 }
 
-func serve(w http.ResponseWriter, r *http.Request) {
+func serve(w http.ResponseWriter, r *http.Request, sites string) {
 	name, isAsset := strings.CutPrefix(r.URL.Path, assetRoot)
 	if !isAsset {
 		name = "index.html"
@@ -51,9 +57,12 @@ func serve(w http.ResponseWriter, r *http.Request) {
 		NotFound(w, r)
 		return
 	}
+	if name == "static/index.html" {
+		body = bytes.Replace(body, []byte(sitesMark), []byte(html.EscapeString(sites)), 1)
+	}
 	h.Set("Cache-Control", "no-cache")
 	h.Set("ETag", `"`+media.Sum(body).String()+`"`)
-	h.Set("Content-Security-Policy", policy)
+	h.Set("Content-Security-Policy", strings.TrimSpace(policy+" "+sites))
 	h.Set("Referrer-Policy", "no-referrer")
 	h.Set("X-Content-Type-Options", "nosniff")
 	http.ServeContent(w, r, name, time.Time{}, bytes.NewReader(body))

@@ -21,7 +21,7 @@ const (
 	maxTroubled = 100
 )
 
-// Story tells of the viewer that has a ticket, a URL with a ticket, an id, a CMCD session id or an address.
+// Story tells of the viewer that has a ticket, a URL with a ticket, an id, a subject, a CMCD session id or an address.
 func (l *Logs) Story(ctx context.Context, viewer string) api.Story {
 	terms, isAddress := termsFor(viewer)
 	requests, gaps := l.search(ctx, terms)
@@ -47,13 +47,13 @@ func NameOf(viewer string) string {
 func termsFor(viewer string) (terms []accesslog.Term, isAddress bool) {
 	address, err := netip.ParseAddr(viewer)
 	if err != nil {
-		return []accesslog.Term{accesslog.OfViewer(NameOf(viewer)), accesslog.OfSession(viewer)}, false
+		return []accesslog.Term{accesslog.OfViewer(NameOf(viewer)), accesslog.OfSubject(viewer), accesslog.OfSession(viewer)}, false
 	}
 	address = address.Unmap()
 	if address.Is6() {
 		address = netip.PrefixFrom(address, 64).Masked().Addr()
 	}
-	return []accesslog.Term{accesslog.OfAddress(address.String())}, true
+	return []accesslog.Term{accesslog.OfAddress(address.String()), accesslog.OfSubject(viewer)}, true
 }
 
 func withOtherNames(terms []accesslog.Term, requests []accesslog.Entry) []accesslog.Term {
@@ -83,7 +83,7 @@ func (l *Logs) Troubled(ctx context.Context) api.TroubledViewers {
 		if _, listed := rows[name]; !listed && !isStray && len(viewers) < maxTroubled {
 			file, _ := hls.ParsePath(r.Path)
 			rows[name] = len(viewers)
-			viewers = append(viewers, api.TroubledViewer{Viewer: name, Title: string(file.Key.Title.Base()), Last: r.Time})
+			viewers = append(viewers, api.TroubledViewer{Viewer: name, Subject: r.Subject, Title: string(file.Key.Title.Base()), Last: r.Time})
 		}
 		if row, listed := rows[name]; listed {
 			tally(&viewers[row], r)
@@ -93,7 +93,7 @@ func (l *Logs) Troubled(ctx context.Context) api.TroubledViewers {
 }
 
 // nameIn is the most exact name that a request has for its viewer.
-func nameIn(r accesslog.Entry) string { return cmp.Or(r.Viewer, r.Session, r.Address) }
+func nameIn(r accesslog.Entry) string { return cmp.Or(r.Viewer, r.Session, r.Subject, r.Address) }
 
 func tally(viewer *api.TroubledViewer, r accesslog.Entry) {
 	if r.Starved {

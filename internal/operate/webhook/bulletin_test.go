@@ -15,6 +15,8 @@ import (
 
 // bytesOfAFurtherHook is the live heap that each hook after the first takes for a title.
 func bytesOfAFurtherHook(t *testing.T) (bytes int) {
+	// Each processor keeps ended goroutines on the heap. On 32, that fixed cost would pass for 8 bytes a title.
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
 	const count = 10_000
 	simulate(t, func(t *testing.T, w *world) {
 		heapOnceHeard := func(events int) int {
@@ -24,6 +26,7 @@ func bytesOfAFurtherHook(t *testing.T) (bytes int) {
 			w.heard, w.attempts = nil, nil
 			var memory runtime.MemStats
 			runtime.GC()
+			runtime.GC() // pools keep their buffers through one
 			runtime.ReadMemStats(&memory)
 			return int(memory.HeapAlloc)
 		}

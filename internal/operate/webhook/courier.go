@@ -42,7 +42,7 @@ type Config struct {
 	Barrier func(context.Context) error
 	Commit  func(context.Context, ledger.Command) (*ledger.Result, error)
 	// AwaitTakedown returns once no node serves what the ledger has taken down.
-	AwaitTakedown func(context.Context) ([]member.ID, error)
+	AwaitTakedown func(context.Context) error
 	Notes         Notes
 	Transport     http.RoundTripper
 	Log           *slog.Logger
@@ -115,6 +115,8 @@ type courier struct {
 	news  *bulletin
 	facts factTree // as of the last look
 	told  *told
+	// resync is the fact of the last cold start, if that concerns the hook.
+	resync fact
 
 	epoch       member.Epoch
 	unconfirmed doubt // what was posted since this node last made sure that it coordinates
@@ -198,6 +200,7 @@ func (c *courier) look(ctx context.Context) error {
 		return err
 	}
 	c.facts = facts
+	changed = append(changed, c.addResync()...)
 	changed = append(changed, c.told.settleDoubts(facts)...)
 	for _, s := range c.dueByShard(changed) {
 		c.pending.set(s, c.isTakedown(s))

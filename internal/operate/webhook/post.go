@@ -30,6 +30,7 @@ const (
 	withdrawn = "title.withdrawn"
 	gone      = "title.gone"
 	warm      = "title.warm"
+	resync    = "catalog.resync"
 )
 
 // NewTransport keeps enough connections open for a round of events.

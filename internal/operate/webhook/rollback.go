@@ -10,7 +10,6 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
-	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/media"
 	"github.com/wick-cluster/wick/internal/sleep"
@@ -60,7 +59,7 @@ func (cfg Config) watchForRollback(ctx context.Context) {
 
 	isSealed := len(stamp) > 0 && !isCopy
 	for sleep.UntilTick(ctx, lookEvery) {
-		if !cfg.Ledger.Has(member.Version7) || len(All(cfg.Ledger)) == 0 {
+		if len(All(cfg.Ledger)) == 0 {
 			continue
 		}
 		if !isSealed {

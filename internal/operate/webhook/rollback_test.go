@@ -2,12 +2,13 @@ package webhook
 
 import (
 	"maps"
+	"net/http"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/wick-cluster/wick/internal/known"
+	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/media"
 )
@@ -55,7 +56,7 @@ func TestATornLineOfTheNoteNamesNoTitle(t *testing.T) {
 }
 
 func TestAReceiverIsCorrectedAfterWholeDisksGoBack(t *testing.T) {
-	simulate(t, func(t *testing.T, w *world) {
+	simulate(t, func(_ *testing.T, w *world) {
 		w.add("a")
 		w.hears(time.Second, "a title.ready")
 		notes, settings := maps.Clone(w.notes), append(w.ledger.Settings(statePrefix), w.hook.Setting())
@@ -66,8 +67,35 @@ func TestAReceiverIsCorrectedAfterWholeDisksGoBack(t *testing.T) {
 			w.ledger, w.notes = ledger.OpenMemory(), notes
 			w.add("a")
 			w.apply(ledger.Command{Settings: settings})
+			w.startsCold(1)
 		})
-		heard, _ := w.after(time.Minute)
-		known.Bug(t, "Should NOT be empty", func(t require.TestingT) { require.NotEmpty(t, heard) })
+		w.hears(time.Minute, "catalog.resync")
+	})
+}
+
+func (w *world) startsCold(boot member.Boot) {
+	var note ledger.Command
+	w.ledger.NoteColdStart(&note, boot, false)
+	w.apply(note)
+}
+
+func TestEachColdStartSinceAHookWasAddedIsToldOnce(t *testing.T) {
+	simulate(t, func(_ *testing.T, w *world) {
+		w.restart(func() {
+			w.startsCold(1)
+			w.hook.AddedAfter = 1
+			w.apply(ledger.Command{Settings: []ledger.Setting{w.hook.Setting()}})
+		})
+		w.hears(time.Minute)
+
+		w.answer(http.StatusServiceUnavailable)
+		w.restart(func() { w.startsCold(2) })
+		w.hears(time.Minute)
+		w.restart(func() { w.answer(http.StatusOK) })
+		w.hears(time.Minute, "catalog.resync")
+		w.restart(func() {})
+		w.hears(time.Minute)
+		w.startsCold(3)
+		w.hears(time.Minute, "catalog.resync")
 	})
 }

@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
-	"github.com/fxamacker/cbor/v2"
 
 	"github.com/wick-cluster/wick/internal/codec"
 )
@@ -71,13 +70,4 @@ func (s noticeShard) packed() []byte {
 		packed = append(packed, delivered)
 	}
 	return packed
-}
-
-func (s noticeShard) asCBOR() []byte {
-	notices := make(map[subject]notice, len(s))
-	for _, entry := range s {
-		notices[entry.subject] = entry.notice
-	}
-	encoded, _ := cbor.Marshal(notices) // strings and numbers can't fail
-	return encoded
 }

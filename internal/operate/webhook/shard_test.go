@@ -3,6 +3,7 @@ package webhook
 import (
 	"testing"
 
+	"github.com/fxamacker/cbor/v2"
 	"github.com/stretchr/testify/require"
 )
 
@@ -27,4 +28,14 @@ func FuzzShard(f *testing.F) {
 		shard := decodeShard(encoded)
 		require.Len(t, decodeShard(shard.packed()), len(shard))
 	})
+}
+
+// asCBOR is how ledgers before cluster version 8 hold a shard.
+func (s noticeShard) asCBOR() []byte {
+	notices := make(map[subject]notice, len(s))
+	for _, entry := range s {
+		notices[entry.subject] = entry.notice
+	}
+	encoded, _ := cbor.Marshal(notices) // strings and numbers can't fail
+	return encoded
 }

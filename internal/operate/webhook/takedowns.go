@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/contain"
 )
 
@@ -19,7 +18,7 @@ const takedownPatience = time.Second
 
 // pendingTakedowns has the subjects whose takedown some node may still lack.
 type pendingTakedowns struct {
-	await func(context.Context) ([]member.ID, error)
+	await func(context.Context) error
 
 	// A wait covers only what was decided before it began. One runs at a time.
 	covered, later map[subject]bool
@@ -64,8 +63,5 @@ func (p *pendingTakedowns) takeConfirmed(ctx context.Context) ([]subject, error)
 func (p *pendingTakedowns) begin(ctx context.Context) {
 	outcome := make(chan error, 1)
 	p.covered, p.later, p.outcome = p.later, nil, outcome
-	go func() {
-		_, err := contain.Get(func() ([]member.ID, error) { return p.await(ctx) })
-		outcome <- err
-	}()
+	go func() { outcome <- contain.Run(func() error { return p.await(ctx) }) }()
 }

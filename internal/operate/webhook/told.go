@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"hash/crc32"
 
-	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/ledger"
 )
 
@@ -71,12 +70,8 @@ func (t *told) eventID(s subject) string {
 
 // takeUnsaved gives the settings that have changed since the last call.
 func (t *told) takeUnsaved() (settings []ledger.Setting) {
-	encode := noticeShard.asCBOR
-	if t.ledger.Has(member.Version8) {
-		encode = noticeShard.packed
-	}
 	for shard := range t.unsaved {
-		settings = append(settings, ledger.Setting{Name: t.settingName(shard), Value: encode(t.notices[shard])})
+		settings = append(settings, ledger.Setting{Name: t.settingName(shard), Value: t.notices[shard].packed()})
 	}
 	for _, name := range t.settled { // last, since the settings may take several commits
 		settings = append(settings, ledger.Setting{Name: name})

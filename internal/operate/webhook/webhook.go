@@ -21,6 +21,7 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/ledger"
 )
 
@@ -40,6 +41,8 @@ type Hook struct {
 	Version int    `json:"version"`
 	URL     string `json:"url"`
 	Key     []byte `json:"key"`
+	// AddedAfter is the ledger's ColdStart when the hook was added. Only a later one concerns its receiver.
+	AddedAfter member.Boot `json:"added_after,omitempty"`
 }
 
 // New draws the key of a new hook.

@@ -21,11 +21,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
-	"github.com/wick-cluster/wick/internal/encode/source/renew"
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/media"
 	"github.com/wick-cluster/wick/internal/operate/api"
 	"github.com/wick-cluster/wick/internal/sleep"
+	"github.com/wick-cluster/wick/internal/source/renew"
 )
 
 // world is a ledger, its coordinator and one receiver, in simulated time.
@@ -63,9 +63,9 @@ func (w *world) config() Config {
 		Ledger: w.ledger, Commit: w.commit, Notes: w, Transport: w, Log: slog.New(slog.DiscardHandler),
 		Leading: func() member.Epoch { return member.Epoch(w.epoch.Load()) },
 		Barrier: func(context.Context) error { return nil },
-		AwaitTakedown: func(ctx context.Context) ([]member.ID, error) {
+		AwaitTakedown: func(ctx context.Context) error {
 			sleep.For(ctx, time.Duration(w.takedownTime.Load()))
-			return nil, ctx.Err()
+			return ctx.Err()
 		},
 	}
 }

@@ -15,6 +15,7 @@ type Entry struct {
 	Node    string    `json:"node"`
 
 	Viewer  string `json:"viewer,omitempty"`  // the id inside the viewer's ticket
+	Subject string `json:"subject,omitempty"` // the account that the URL was signed for
 	Session string `json:"session,omitempty"` // the player's CMCD session id
 	Address string `json:"address,omitempty"` // the nearest that is no trusted proxy's; of IPv6, the /64
 	Agent   string `json:"agent,omitempty"`   // the User-Agent, only where a title is opened
@@ -22,7 +23,7 @@ type Entry struct {
 	Method string `json:"method"`
 	Path   string `json:"path,omitempty"` // from /titles/ onward; left out if it is not a path of wick's
 	Status int    `json:"status"`
-	Bytes  int    `json:"bytes,omitempty"` // the reply's Content-Length
+	Bytes  int    `json:"bytes,omitempty"` // the length of the reply's body, so 0 for a HEAD
 	// Reason is why the request was refused, as in the metric wick_origin_refusals_total.
 	Reason  string `json:"reason,omitempty"`
 	Message string `json:"message,omitempty"` // the refusal in words

@@ -29,6 +29,9 @@ const (
 // OfViewer selects the lines that have this Viewer.
 func OfViewer(id string) Term { return fieldIs("viewer", id) }
 
+// OfSubject selects the lines that have this Subject.
+func OfSubject(subject string) Term { return fieldIs("subject", subject) }
+
 // OfSession selects the lines that have this Session.
 func OfSession(id string) Term { return fieldIs("session", id) }
 

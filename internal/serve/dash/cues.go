@@ -6,33 +6,8 @@ import (
 	"github.com/wick-cluster/wick/internal/media"
 )
 
-// A title with cues has segments of several lengths, so its manifest lists them in a timeline. Each cue is also an
-// event of SCTE-35, as a break of no length, which is how a stitcher is told to insert and not to replace.
-
-type timeline struct {
-	Runs []timelineRun `xml:"S"`
-}
-
-type timelineRun struct {
-	Start    *uint64 `xml:"t,attr"`
-	Duration uint64  `xml:"d,attr"`
-	Repeats  int     `xml:"r,attr,omitempty"`
-}
-
-// timelineOf is in the plan's own ticks.
-func timelineOf(plan *media.Plan) *timeline {
-	var runs []timelineRun
-	for index := range plan.Segments() {
-		ticks := uint64(plan.Segment(index).Count) * uint64(plan.FrameTicks)
-		if index > 0 && runs[len(runs)-1].Duration == ticks {
-			runs[len(runs)-1].Repeats++
-		} else {
-			runs = append(runs, timelineRun{Duration: ticks})
-		}
-	}
-	runs[0].Start = new(uint64)
-	return &timeline{runs}
-}
+// Each of a title's cues is an event of SCTE-35, as a break of no length, which is how a stitcher is told to insert and
+// not to replace.
 
 type eventStream struct {
 	Scheme    string `xml:"schemeIdUri,attr"`

@@ -18,6 +18,7 @@ import (
 const (
 	roleScheme     = "urn:mpeg:dash:role:2011"
 	channelsScheme = "urn:mpeg:dash:23003:3:audio_channel_configuration:2011"
+	layoutScheme   = "urn:mpeg:mpegB:cicp:ChannelConfiguration"
 	// subtitlesBandwidth is nominal: the attribute is required, and text is small.
 	subtitlesBandwidth = 4000
 )
@@ -45,6 +46,10 @@ type adaptationSet struct {
 	MimeType             string `xml:"mimeType,attr"`
 	Language             string `xml:"lang,attr,omitempty"`
 	SelectionPriority    int    `xml:"selectionPriority,attr,omitempty"`
+	MaxWidth             int    `xml:"maxWidth,attr,omitempty"`
+	MaxHeight            int    `xml:"maxHeight,attr,omitempty"`
+	MaxFrameRate         string `xml:"maxFrameRate,attr,omitempty"`
+	PictureShape         string `xml:"par,attr,omitempty"`
 	SegmentAlignment     bool   `xml:"segmentAlignment,attr"`
 	StartWithSAP         int    `xml:"startWithSAP,attr"`
 	ContentProtection    []contentProtection
@@ -66,6 +71,7 @@ type representation struct {
 	Bandwidth                 int    `xml:"bandwidth,attr"`
 	Width                     int    `xml:"width,attr,omitempty"`
 	Height                    int    `xml:"height,attr,omitempty"`
+	PixelShape                string `xml:"sar,attr,omitempty"`
 	FrameRate                 string `xml:"frameRate,attr,omitempty"`
 	SamplingRate              uint32 `xml:"audioSamplingRate,attr,omitempty"`
 	AudioChannelConfiguration []descriptor
@@ -87,19 +93,12 @@ type template struct {
 // Manifest writes the MPD.
 func Manifest(o offer.Offer) []byte {
 	var sets []adaptationSet
-	for i, t := range o.Video {
-		if i == 0 || !sameKey(t, o.Video[i-1]) {
-			sets = append(sets, newSet(o, t, "video", "video/mp4"))
-		}
-		video := &sets[len(sets)-1]
-		r := newRepresentation(o, t)
-		r.Width, r.Height, r.FrameRate = t.Width, t.Height, frameRate(o.Plan, t)
-		video.Representation = append(video.Representation, r)
+	for rank, ladder := range o.Ladders() {
+		sets = append(sets, videoSets(o, ladder, rank)...)
 	}
-	allowSwitching(sets)
 	for _, t := range o.Sound {
 		set, r := newSet(o, t, "audio", "audio/mp4"), newRepresentation(o, t)
-		r.SamplingRate, r.AudioChannelConfiguration = t.Timescale, []descriptor{{channelsScheme, fmt.Sprint(t.Channels)}}
+		r.SamplingRate, r.AudioChannelConfiguration = t.Timescale, []descriptor{channelsOf(o, t)}
 		if t.Objects > 0 {
 			r.SupplementalProperty = []descriptor{
 				{"tag:dolby.com,2018:dash:EC3_ExtensionType:2018", "JOC"},
@@ -123,6 +122,29 @@ func Manifest(o offer.Offer) []byte {
 	return slices.Concat([]byte(xml.Header), text, []byte("\n"))
 }
 
+// videoSets gives the sets of one of the offer's ladders. A player takes the last ladder that it can play.
+func videoSets(o offer.Offer, ladder []offer.Track, rank int) (sets []adaptationSet) {
+	for i, t := range ladder {
+		if i == 0 || !sameKey(t, ladder[i-1]) {
+			sets = append(sets, newSet(o, t, "video", "video/mp4"))
+		}
+		video := &sets[len(sets)-1]
+		r := newRepresentation(o, t)
+		r.Width, r.Height, r.FrameRate = t.Width, t.Height, frameRate(o.Plan, t)
+		video.Representation = append(video.Representation, r)
+		if len(ladder) < len(o.Video) {
+			video.SelectionPriority = rank + 1
+		}
+	}
+	if o.Exact {
+		for i := range sets {
+			describePictures(&sets[i])
+		}
+	}
+	allowSwitching(sets)
+	return sets
+}
+
 func newSet(o offer.Offer, t offer.Track, contentType, mimeType string) adaptationSet {
 	set := adaptationSet{
 		ID: int(t.Rendition), ContentType: contentType, MimeType: mimeType, SegmentAlignment: true, StartWithSAP: 1,
@@ -138,20 +160,33 @@ func newSet(o offer.Offer, t offer.Track, contentType, mimeType string) adaptati
 }
 
 func newRepresentation(o offer.Offer, t offer.Track) representation {
-	plan := o.Plan
-	// The track's own timescale, if a segment is a whole number of its ticks.
-	scale, ticks := uint64(plan.Timescale), uint64(plan.SegmentFrames)*uint64(plan.FrameTicks)
-	if own := uint64(t.Timescale); ticks*own%scale == 0 {
-		scale, ticks = own, ticks*own/scale
+	segments := timed(o, t)
+	segments.Initialization = t.Folder + "$RepresentationID$/init.mp4"
+	segments.Media = t.Folder + "$RepresentationID$/$Number$.m4s" + offer.Query(o.Ticket)
+	return representation{ID: t.Rendition.String(), Codecs: t.Codecs, Bandwidth: t.Bandwidth, SegmentTemplate: segments}
+}
+
+// describePictures gives a set of video what the DASH Industry Forum's guidelines ask for. All rungs have square pixels.
+func describePictures(set *adaptationSet) {
+	fastest := new(big.Rat)
+	for i, r := range set.Representation {
+		set.Representation[i].PixelShape = "1:1"
+		set.MaxWidth, set.MaxHeight = max(set.MaxWidth, r.Width), max(set.MaxHeight, r.Height)
+		if rate, _ := new(big.Rat).SetString(r.FrameRate); rate.Cmp(fastest) > 0 {
+			fastest = rate
+		}
 	}
-	var listed *timeline
-	if len(plan.Cues) > 0 {
-		scale, ticks, listed = uint64(plan.Timescale), 0, timelineOf(plan)
+	shape := big.NewRat(int64(set.MaxWidth), int64(set.MaxHeight))
+	set.MaxFrameRate, set.PictureShape = fastest.RatString(), fmt.Sprint(shape.Num(), ":", shape.Denom())
+}
+
+// channelsOf describes a track's channels. The scheme that counts them is AAC's, and players of AC-3 look for a
+// layout. wick passes on only 5.0 and 5.1, whose numbers in ISO/IEC 23091-3 are 5 and 6.
+func channelsOf(o offer.Offer, t offer.Track) descriptor {
+	if o.Exact && t.Copied {
+		return descriptor{layoutScheme, fmt.Sprint(t.Channels)}
 	}
-	return representation{ID: t.Rendition.String(), Codecs: t.Codecs, Bandwidth: t.Bandwidth, SegmentTemplate: template{
-		Timescale: scale, Duration: ticks, SegmentTimeline: listed, Initialization: t.Folder + "$RepresentationID$/init.mp4",
-		Media: t.Folder + "$RepresentationID$/$Number$.m4s" + offer.Query(o.Ticket),
-	}}
+	return descriptor{channelsScheme, fmt.Sprint(t.Channels)}
 }
 
 // soundRoles calls only the default's own language and role main, since players start with that.

@@ -35,9 +35,11 @@ type admissions struct {
 	arrivals       uint64
 	pendingViewers []*pendingViewer                     // oldest first
 	admitted       fading.Map[media.TitleID, time.Time] // until a request begins the title, which a new coordinator could not tell
+	opened         fading.Map[media.TitleID, time.Time] // when a viewer was last let in
 	risked         []media.TitleID
 	riskedAt       time.Time
 	// lost is the share of saved segments that lately had to be made again. To a new viewer, those are unsaved.
+	// Prepared segments don't count: they have more copies, and no new viewer gets a ladder that has lost one.
 	lost float64
 }
 
@@ -97,7 +99,7 @@ func (t *Table) admit(now, came time.Time, title *media.Title, a wire.Arrival, w
 		k.Number = t.arrivals
 		t.pending.Arrivals = append(t.pending.Arrivals, k.Arrival)
 		t.flush(true)
-		outage := t.UnconfirmedFor(now) >= outageAfter
+		outage := t.inOutage(now)
 		mayDecideAlone := !k.Cold || t.mayBeFailover(now)
 		if outage && mayDecideAlone && t.decideAlone(now, k) {
 			return
@@ -142,7 +144,7 @@ func cannotBeRead(title *media.Title, unreadable []media.TitleID) bool {
 
 // letIn gives a viewer the whole ladder, and tells the coordinator.
 func (t *Table) letIn(now time.Time, a wire.Arrival, wake func(wire.Verdict)) {
-	t.admitted.Put(now, a.Title.Base(), now)
+	t.noteAdmission(now, &a)
 	a.Number = 0
 	t.pending.Arrivals = append(t.pending.Arrivals, a)
 	if a.Cold { // its first request, at any origin, should not overtake this
@@ -165,7 +167,7 @@ func (t *Table) hearVerdicts(now time.Time, verdicts []wire.Verdict) {
 			t.pendingViewers = slices.Delete(t.pendingViewers, at, at+1)
 			k.wake(v)
 			if v.Rungs > 0 {
-				t.admitted.Put(now, k.Title.Base(), now)
+				t.noteAdmission(now, &k.Arrival)
 			}
 		}
 	}
@@ -228,7 +230,7 @@ func (k *pendingViewer) outOfTime(now time.Time) bool {
 
 // mayBeFailover reports whether this node has listened in vain for less than a whole deadline.
 func (t *Table) mayBeFailover(now time.Time) bool {
-	return min(t.UnconfirmedFor(now), now.Sub(t.born)) < RefuseAfter
+	return min(t.UnservedFor(now), now.Sub(t.born)) < RefuseAfter
 }
 
 // decideAlone decides on a viewer for whom no verdict has come. Unless the last view showed a line or a full cluster,
@@ -245,8 +247,8 @@ func (t *Table) decideAlone(now time.Time, k *pendingViewer) (answered bool) {
 	if len(t.risked) < mayRisk && t.mayBeFailover(now) && !slices.Contains(t.risked, k.Title) {
 		t.risked = append(t.risked, k.Title)
 	}
-	outage := t.UnconfirmedFor(now) >= outageAfter
-	passedOver := t.confirmed.Sub(k.asked) > admission.Patience(false)
+	outage := t.inOutage(now)
+	passedOver := t.startsServed().Sub(k.asked) > admission.Patience(false)
 	few := !t.view.Full && slices.Contains(t.risked, k.Title)
 	switch {
 	case outage && !k.Cold, // without a majority nothing is encoded, so a viewer can only play what is saved

@@ -6,16 +6,18 @@ import (
 	"time"
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
+	"github.com/wick-cluster/wick/internal/cluster/share"
 	"github.com/wick-cluster/wick/internal/dispatch/wire"
 )
 
 // This file takes the coordinator's messages into a Table. A record is used whichever coordinator sent it, because
 // it comes from the ledger. Everything else is only a coordinator's opinion, and is ignored once a higher epoch has
-// been heard.
+// been heard, or its share's lease has ended.
 
 // Hear takes a coordinator's message, and reports whether it is the newest coordinator's.
 func (t *Table) Hear(now time.Time, m *wire.Answers) (current bool) {
-	current = m.Epoch >= t.epoch
+	by := m.Authority()
+	current = !by.Before(share.Authority{Epoch: t.epoch, Lease: t.lease}) && !by.Lease.Before(t.leastLease)
 	for _, a := range m.Answers {
 		// A record is true whoever read it. A failure is only a coordinator's opinion.
 		if current || a.Failure == "" {
@@ -25,7 +27,8 @@ func (t *Table) Hear(now time.Time, m *wire.Answers) (current bool) {
 	if !current {
 		return false
 	}
-	if m.Epoch > t.epoch {
+	isNew := by.Lease != t.lease // a lease that a new coordinator has renewed is the same queue
+	if isNew {
 		t.briefSuccessor(now)
 		t.vouchForViewers(now)
 	}
@@ -38,17 +41,19 @@ func (t *Table) Hear(now time.Time, m *wire.Answers) (current bool) {
 	for _, key := range m.Follow {
 		for _, w := range t.waits[key] {
 			for _, waiter := range w.waiters {
-				waiter.follows = true
+				waiter.evidence.Follows, waiter.savedBack = true, 1
 			}
 		}
 	}
+	t.hearPlaying(m.PlayOn)
 	t.hearOfMajority(now, m)
 	t.hearVerdicts(now, m.Verdicts)
 	t.hearCaps(m.Caps)
 	t.hearRefusals(now, m.Refused)
-	t.hearUnrecorded(m.Unrecorded)
-	if m.Epoch > t.epoch {
-		t.epoch, t.pending.Booked = m.Epoch, t.view.Booked
+	t.hearUnrecorded(now, m.Unrecorded)
+	t.epoch, t.lease = by.Epoch, by.Lease
+	if isNew {
+		t.pending.Booked = t.view.Booked
 		t.restate(now, true)
 	}
 	if m.View != nil {
@@ -84,6 +89,6 @@ func (t *Table) resolve(now time.Time, epoch member.Epoch, a wire.Answer) {
 		savedByPredecessor := waiter.wait.unheard && a.Record.Epoch < epoch
 		savedBeforeRequest := a.Warm || a.Age > now.Sub(waiter.arrived) || savedByPredecessor
 		warm := lookedUp && savedBeforeRequest
-		waiter.wake(Outcome{Record: a.Record, Warm: warm, Start: waiter.Starts, Timing: a.Timing}, err)
+		waiter.wake(Outcome{Record: a.Record, Warm: warm, Start: waiter.class().MayBegin(), Begins: waiter.isKnownStart(now), Timing: a.Timing}, err)
 	}
 }

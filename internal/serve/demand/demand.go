@@ -2,14 +2,15 @@
 // viewers wait for it, and keeps asking whichever node is the coordinator until it has an answer. It also admits
 // new viewers, and decides when a request that waits is refused.
 //
-// Table holds the rules. It is a pure state machine, so the simulator can run it. Client wraps one Table with a
+// Table holds the rules. It is a pure state machine, so the simulator can run it. Client wraps one for each share with a
 // lock, the clock and the network, and gives package origin calls that block.
 //
 // Read table.go first, and then request.go (a request begins to wait), answers.go (the coordinator answers) and
-// deadline.go (it does not). New viewers are in admission.go.
+// deadline.go and refusals.go (it does not). New viewers are in admission.go.
 package demand
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -20,6 +21,7 @@ import (
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/cluster/peer"
+	"github.com/wick-cluster/wick/internal/cluster/share"
 	"github.com/wick-cluster/wick/internal/dispatch/audience"
 	"github.com/wick-cluster/wick/internal/dispatch/wire"
 	"github.com/wick-cluster/wick/internal/ledger"
@@ -77,17 +79,28 @@ type Request struct {
 type Visitor struct {
 	Viewer wire.ViewerID // that its ticket will have
 	Had    int           // the tiers of the ticket with which it returns
+	// Unsteered says that its player can't be steered. Such viewers make no room later, so they fill a cluster early,
+	// and the lite rung would judder for them long after the load has gone. They get the lowest tier or a refusal.
+	Unsteered bool
+	// Prepared says that it is offered no quick rung, and only ladders that are wholly saved.
+	Prepared bool
+	// These are as in wire.Arrival.
+	LeastRungs  int
+	LowPriority bool
 }
 
-// Outcome is a segment that can be served. Beside an error, only Start is set.
+// Outcome is a segment that can be served. Beside an error, only Start counts.
 type Outcome struct {
 	Record ledger.Record
 	Warm   bool // it was saved before the request came
 	Start  bool // the request began playback, as far as this node can tell
+	Begins bool // it can't have been a viewer's who plays on, so it may be refused
 	Timing wire.Timing
 	Bytes  []byte // of a segment that this node has made
 	// Unsaved says that no ledger has the record yet, and that none may ever.
 	Unsaved bool
+	// LateBy is then how long this node had gone without word of a commit, or 0 if the cause is that the disks are full.
+	LateBy time.Duration
 }
 
 // Ledger is what the client reads of this node's copy of the replicated state.
@@ -97,10 +110,9 @@ type Ledger interface {
 	Setting(name string) ([]byte, bool)
 }
 
-// Leadership says who the coordinator is, and which members have no vote for it yet.
+// Leadership says who the coordinator is.
 type Leadership interface {
 	Leader() (member.ID, member.Epoch)
-	Joining() []member.ID
 }
 
 // Config wires a Client.
@@ -108,23 +120,26 @@ type Config struct {
 	Net       *peer.Network
 	Consensus Leadership
 	Ledger    Ledger
+	// Shares, if set, gives the table of shares that this node's ledger has.
+	Shares func() *share.Table
 	// MakeLocally, if set, is worker.Worker.MakeLocally.
 	MakeLocally func(context.Context, *media.Plan, media.Key, media.Priority) <-chan []byte
 	Log         *slog.Logger
 }
 
-// Client runs a Table for one node's viewers, on the network and the clock.
+// Client runs the Tables for one node's viewers, on the network and the clock.
 type Client struct {
 	Config
-	view atomic.Pointer[wire.View]
+	view  atomic.Pointer[wire.View]
+	saves recentSaves
 
-	mu    sync.Mutex
-	table *Table
-	line  line // as of the last tick
-	to    wire.Addressee
+	mu     sync.Mutex
+	tables *Tables
+	lines  [share.Max]line // as of the last tick
+	to     [share.Max]wire.Addressee
 }
 
-// line is the way to a coordinator.
+// line is the way to a share's queue.
 type line struct {
 	to          member.ID
 	connections uint64
@@ -133,7 +148,7 @@ type line struct {
 // New returns a client, which works once Run is called.
 func New(config Config) *Client {
 	c := &Client{Config: config}
-	c.table = NewTable(time.Now(), c.send)
+	c.tables = NewTables(time.Now(), c.send)
 	c.view.Store(&wire.View{})
 	c.Net.Handle(peer.Answers, c.receive)
 	return c
@@ -141,9 +156,6 @@ func New(config Config) *Client {
 
 // Run keeps the coordinator informed until ctx ends.
 func (c *Client) Run(ctx context.Context) {
-	var watcher sync.WaitGroup
-	watcher.Go(func() { c.watchAbsent(ctx) })
-	defer watcher.Wait()
 	ticker := time.NewTicker(TickEvery)
 	defer ticker.Stop()
 	for {
@@ -151,37 +163,45 @@ func (c *Client) Run(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case <-ticker.C:
-			c.listenAfterPause()
 			c.locked(c.tick)
 		}
 	}
 }
 
 func (c *Client) tick(now time.Time) {
-	if leader, epoch := c.Consensus.Leader(); leader != member.None {
-		c.table.NoteLeader(now, epoch)
-		was := c.line
-		c.line = line{leader, c.Net.Connections(leader)}
-		if was.to == leader && was.connections > 0 && was != c.line {
-			c.table.Reconnected()
+	for n, table := range c.tables.All() {
+		if deputy := c.holder(n).Deputy; deputy != member.None {
+			was := c.lines[n]
+			c.lines[n] = line{deputy, c.Net.Connections(deputy)}
+			if was.to == deputy && was.connections > 0 && was != c.lines[n] {
+				table.Reconnected()
+			}
 		}
+		table.ReadLog(now, c.Ledger)
+		table.Tick(now)
 	}
-	c.table.SetMembers(c.Net.Self(), len(c.Net.Members()), c.Consensus.Joining()...)
-	c.table.ReadLog(now, c.Ledger)
-	c.table.Tick(now)
 }
 
 // Admit is Table.Admit.
 func (c *Client) Admit(ctx context.Context, title *media.Title, v Visitor) wire.Verdict {
-	arrival, answer := ArrivalAt(c.Ledger, title, audience.ReadHabits(c.Ledger)), make(chan wire.Verdict, 1)
-	arrival.Viewer, arrival.Had = v.Viewer, v.Had
-	c.locked(func(now time.Time) { c.table.Admit(now, title, arrival, func(v wire.Verdict) { answer <- v }) })
-	if len(answer) == 0 { // a warm start has no time to wait for the next tick as well
-		defer time.AfterFunc(VerdictWithin(false), func() {
-			c.listenAfterPause()
-			c.locked(c.table.Tick)
-		}).Stop()
+	arrival, answer := wire.Arrival{Title: title.ID}, make(chan wire.Verdict, 1)
+	if !v.Prepared {
+		arrival = ArrivalAt(c.Ledger, title, audience.ReadHabits(c.Ledger))
 	}
+	arrival.Viewer, arrival.Had = v.Viewer, v.Had
+	arrival.LeastRungs, arrival.LowPriority = v.LeastRungs, v.LowPriority
+	if v.Unsteered {
+		arrival.LiteShare = 0
+	}
+	c.locked(func(now time.Time) {
+		c.tables.Of(title.ID).Admit(now, title, arrival, func(v wire.Verdict) { answer <- v })
+	})
+	if len(answer) > 0 { // which holds even if ctx has ended
+		return <-answer
+	}
+	defer time.AfterFunc(VerdictWithin(false), func() { // a warm start has no time to wait for the next tick as well
+		c.locked(func(now time.Time) { c.tables.Of(title.ID).Tick(now) })
+	}).Stop()
 	select {
 	case verdict := <-answer:
 		return verdict
@@ -193,18 +213,18 @@ func (c *Client) Admit(ctx context.Context, title *media.Title, v Visitor) wire.
 // Opens is Table.Opens.
 func (c *Client) Opens(r Request) {
 	around := Around(c.Ledger, r, false)
-	c.locked(func(now time.Time) { c.table.Opens(now, r, around) })
+	c.locked(func(now time.Time) { c.tables.Of(r.Key.Title).Opens(now, r, around) })
 }
 
 // HangUp is Table.HangUp.
 func (c *Client) HangUp(r Request) {
-	c.locked(func(now time.Time) { c.table.HangUp(now, r) })
+	c.locked(func(now time.Time) { c.tables.Of(r.Key.Title).HangUp(now, r) })
 }
 
 // Seen is Table.Seen.
 func (c *Client) Seen(r Request) (starts bool) {
 	around := Around(c.Ledger, r, false)
-	c.locked(func(now time.Time) { starts = c.table.Seen(now, r, around) })
+	c.locked(func(now time.Time) { starts = c.tables.Of(r.Key.Title).Seen(now, r, around) })
 	return starts
 }
 
@@ -213,11 +233,11 @@ func (c *Client) Seen(r Request) (starts bool) {
 func (c *Client) Await(ctx context.Context, r Request) (Outcome, error) {
 	ctx, end := context.WithCancel(ctx)
 	defer end()
-	around := Around(c.Ledger, r, true)
+	around := c.aroundCold(r)
 	return c.wait(ctx, func(now time.Time, wake func(Outcome, error)) *Waiter {
-		waiter := c.table.Await(now, r, around, wake)
+		waiter := c.tables.Of(r.Key.Title).Await(now, r, around, wake)
 		waiter.makeLocally = c.localEncode(ctx, r, media.Playback, func(made Outcome) {
-			c.locked(func(now time.Time) { c.table.Made(now, waiter, made) })
+			c.locked(func(now time.Time) { c.tables.OfWaiter(waiter).Made(now, waiter, made) })
 		})
 		return waiter
 	})
@@ -258,13 +278,13 @@ func (c *Client) Rebuild(ctx context.Context, r Request, failed ledger.Record, p
 		}
 	}
 	var rare bool
-	c.locked(func(time.Time) { rare = c.table.MayRebuildLocally() })
+	c.locked(func(time.Time) { rare = c.tables.Of(r.Key.Title).MayRebuildLocally() })
 	if p == media.Start && c.MakeLocally != nil && rare {
 		c.localEncode(ctx, r, media.Start, check)()
 	}
 	around := Around(c.Ledger, r, true)
 	outcome, err := c.wait(ctx, func(now time.Time, wake func(Outcome, error)) *Waiter {
-		waiter := c.table.Rebuild(now, r, around, failed, p, wake)
+		waiter := c.tables.Of(r.Key.Title).Rebuild(now, r, around, failed, p, wake)
 		if !p.Background() {
 			waiter.makeLocally = c.localEncode(ctx, r, media.Playback, check)
 		}
@@ -303,28 +323,37 @@ func (c *Client) wait(ctx context.Context, join func(now time.Time, wake func(Ou
 	case <-woken:
 		return outcome, err
 	case <-ctx.Done():
-		c.locked(func(time.Time) { c.table.Leave(waiter) })
-		return Outcome{Start: waiter.Starts}, ctx.Err()
+		c.locked(func(time.Time) { c.tables.OfWaiter(waiter).Leave(waiter) })
+		return Outcome{Start: waiter.class().MayBegin()}, ctx.Err()
 	}
 }
 
 func (c *Client) locked(f func(now time.Time)) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	f(time.Now())
+	now := time.Now()
+	if c.Shares != nil {
+		c.tables.Follow(now, c.Shares())
+	}
+	f(now)
 }
 
-func (c *Client) send(d *wire.Demand, hurry bool) bool {
+func (c *Client) send(n share.Number, d *wire.Demand, hurry bool) bool {
 	send := c.Net.SendSoon
 	if hurry {
 		send = c.Net.Send
 	}
-	leader, epoch := c.Consensus.Leader()
-	leader = c.to.Of(time.Now(), leader, epoch)
-	if leader != member.None {
-		send(leader, peer.Uplink, wire.Encode(wire.Uplink{Demand: d}))
+	deputy := c.to[n].Of(time.Now(), c.holder(n))
+	if deputy != member.None {
+		send(deputy, peer.Uplink, wire.Encode(wire.Uplink{Demand: d, Share: n}))
 	}
-	return leader != member.None
+	return deputy != member.None
+}
+
+// holder is a share as consensus knows it.
+func (c *Client) holder(n share.Number) share.Share {
+	leader, epoch := c.Consensus.Leader()
+	return c.tables.shares.Holder(n, leader, epoch)
 }
 
 func (c *Client) receive(from member.ID, data []byte) {
@@ -334,9 +363,17 @@ func (c *Client) receive(from member.ID, data []byte) {
 		return
 	}
 	c.locked(func(now time.Time) {
-		c.to.Hear(now, from, m.Epoch)
-		if c.table.Hear(now, &m) && m.View != nil {
+		if m.Share < share.Max {
+			c.to[m.Share].Hear(now, from, m.Authority().Lease)
+		}
+		if c.tables.Hear(now, &m) && m.View != nil && !c.trails(m.View) {
 			c.view.Store(m.View)
 		}
 	})
+}
+
+// trails reports whether a deputy's view is older than one that another has sent.
+func (c *Client) trails(v *wire.View) bool {
+	last := c.view.Load()
+	return c.tables.shares.Divided() && cmp.Or(cmp.Compare(v.Epoch, last.Epoch), cmp.Compare(v.Briefed, last.Briefed)) < 0
 }

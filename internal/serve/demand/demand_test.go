@@ -3,6 +3,7 @@ package demand_test
 import (
 	"context"
 	"log/slog"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -32,24 +33,24 @@ func request() demand.Request { return demand.Request{Title: title, Key: key, Ar
 // rig is an origin on node 1, with a coordinator that the test plays on node 2 or 3.
 type rig struct {
 	*demand.Client
-	peers   *peertest.Cluster
-	leader  atomic.Uint32
-	joining atomic.Pointer[[]member.ID]
-	pause   func()
-	asks    [4]chan wire.Ask
+	peers    *peertest.Cluster
+	leader   atomic.Uint32
+	pause    func()
+	asks     [4]chan wire.Ask
+	arrivals chan wire.Arrival
 }
 
 func (r *rig) Leader() (member.ID, member.Epoch) { return member.ID(r.leader.Load()), 1 }
 
-func (r *rig) Joining() []member.ID { return *r.joining.Load() }
-
 func (*rig) Record(media.Key) (ledger.Record, bool, error) { return record, true, nil }
 
-// Saved says that the title "warm" is saved, and nothing else.
+// Saved says that the title "warm" is saved, and of "begun" the first seven segments and the 30th.
 func (*rig) Saved(first media.Key, count uint32) ([]bool, error) {
 	saved := make([]bool, count)
 	for i := range saved {
-		saved[i] = first.Title == "warm"
+		isOpening := first.Title == "begun" && int(first.Index)+i < 7
+		isResumed := first.Title == "begun" && int(first.Index)+i == 30
+		saved[i] = isOpening || isResumed || first.Title == "warm"
 	}
 	return saved, nil
 }
@@ -57,14 +58,16 @@ func (*rig) Saved(first media.Key, count uint32) ([]bool, error) {
 func (*rig) Setting(string) ([]byte, bool) { return nil, false }
 
 func newRig(t *testing.T, view wire.View) *rig {
-	r := &rig{peers: peertest.InMemory(t, 3)}
+	r := &rig{peers: peertest.InMemory(t, 3), arrivals: make(chan wire.Arrival, 10_000)}
 	r.leader.Store(2)
-	r.joining.Store(new([]member.ID))
 	for id := member.ID(2); id <= 3; id++ {
 		r.asks[id] = make(chan wire.Ask, 10_000)
 		r.peers.Net(id).Handle(peer.Uplink, func(_ member.ID, data []byte) {
 			var m wire.Uplink
 			assert.NoError(t, wire.Decode(data, &m))
+			for _, a := range m.Demand.Arrivals {
+				r.arrivals <- a
+			}
 			for _, ask := range m.Demand.Asks {
 				r.asks[id] <- ask
 			}
@@ -86,6 +89,21 @@ func (r *rig) run(t *testing.T) {
 func (r *rig) send(from member.ID, m wire.Answers) {
 	m.Epoch = member.Epoch(from)
 	r.peers.Net(from).Send(1, peer.Answers, wire.Encode(m))
+}
+
+func TestAnUnsteeredViewerIsNotOfferedTheLiteRung(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, withLite := newRig(t, wire.View{}), *title
+		withLite.Plan.Listed = append(slices.Clone(title.Plan.Tracks()), media.Track{Rendition: media.RLite, Price: time.Millisecond, Standby: true})
+		for _, unsteered := range []bool{false, true} {
+			r.Admit(t.Context(), &withLite, demand.Visitor{Unsteered: unsteered})
+			require.Equal(t, unsteered, (<-r.arrivals).LiteShare == 0)
+			synctest.Wait()
+			for len(r.arrivals) > 0 { // it may be told again
+				<-r.arrivals
+			}
+		}
+	})
 }
 
 func TestWaitersOutliveTheFirstAndTheCoordinator(t *testing.T) {

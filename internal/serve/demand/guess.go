@@ -13,7 +13,7 @@ func IsFresh(now, admitted time.Time) bool { return now.Sub(admitted) < freshTic
 // Guess is Table.Guess, unless there is nothing to make in any rung that the viewer may yet choose.
 func (c *Client) Guess(plan *media.Plan, g wire.Guess) {
 	if g.RungOnly || c.lacksAnyRung(plan, g.Key) {
-		c.locked(func(time.Time) { c.table.Guess(g) })
+		c.locked(func(time.Time) { c.tables.Of(g.Key.Title).Guess(g) })
 	}
 }
 

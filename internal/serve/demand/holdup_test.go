@@ -157,13 +157,12 @@ func TestAStartAtANodeThatGetsNoCPUIsRefusedOnceItRuns(t *testing.T) {
 	}
 }
 
-// In a bare majority each confirmation waits for the slowest node, and the coordinator stays for up to 5 s without one.
+// In a bare majority each confirmation waits for the slowest node.
 func TestABareMajorityWithOneSlowNodeRefusesNobodyWhoIsWatching(t *testing.T) {
 	require.Zero(t, refusedAfter(t, true, time.Hour, 6*time.Second))
 	require.Equal(t, demand.RefuseAfter, refusedAfter(t, false, time.Hour, 6*time.Second), "a start is still refused in time")
-	require.Equal(t, demand.RefuseAfter, refusedAfter(t, true, 750*time.Millisecond, time.Hour), "any other majority is gone")
-	require.Equal(t, 6500*time.Millisecond, refusedAfter(t, true, 5*time.Second, time.Hour), "the bare one is gone")
-	require.Equal(t, 6500*time.Millisecond, refusedAfter(t, true, time.Hour, time.Hour), "the coordinator stays, with a majority that can't write")
+	require.Equal(t, 30*time.Second, refusedAfter(t, true, 750*time.Millisecond, time.Hour), "the coordinator is gone")
+	require.Equal(t, 30*time.Second, refusedAfter(t, true, time.Hour, time.Hour), "the coordinator stays, with no majority")
 }
 
 // refusedAfter gives the time at which a request is refused, if it is, by a coordinator that stays for a while, and
@@ -176,7 +175,7 @@ func refusedAfter(t *testing.T, follows bool, stays, confirmedEvery time.Duratio
 		require.ErrorIs(t, err, demand.ErrNoMajority)
 		after = waited
 	})
-	for ; waited <= 10*time.Second; waited += demand.TickEvery {
+	for ; waited <= time.Minute; waited += demand.TickEvery {
 		now := r.Arrived.Add(waited)
 		if waited <= stays {
 			table.Hear(now, &wire.Answers{Confirmed: r.Arrived.Add(waited.Truncate(confirmedEvery)).Sub(born), HoldUps: []wire.HoldUp{standsStill(waited)}})
@@ -224,16 +223,14 @@ func TestADeclaredStartIsJudgedByItsOwnTicket(t *testing.T) {
 }
 
 // startAfterWaitingForRoom has a viewer wait 2 s for admission, and gives the time from its coming until it is refused a segment
-// whose encode is slow. It asks for that at the same node, or at another. Only from cluster version 8 on does its ticket state the wait.
-func startAfterWaitingForRoom(t *testing.T, sameNode, ticketStatesIt bool) (refusedAfter time.Duration) {
+// whose encode is slow. It asks for that at the same node, or at another.
+func startAfterWaitingForRoom(t *testing.T, sameNode bool) (refusedAfter time.Duration) {
 	p, r := newAdmissionRig(wire.View{Credit: time.Minute, Room: room.Outlook{Closed: true}}), request()
 	r.Viewer, r.Admitted = 7, p.now
 	p.Admit(p.now, title, wire.Arrival{Title: title.ID, Viewer: r.Viewer, Unsaved: wire.Unsaved{1, 1, 1, 1}, Cold: true, Waits: true},
 		func(v wire.Verdict) {
 			require.Equal(t, wire.Verdict{Rungs: whole.Rungs, Delayed: true}, v)
-			if ticketStatesIt {
-				r.Delayed = p.now.Sub(r.Admitted)
-			}
+			r.Delayed = p.now.Sub(r.Admitted)
 		})
 	p.pass(2*time.Second - demand.TickEvery)
 	p.view.Room.Closed = false
@@ -251,11 +248,24 @@ func startAfterWaitingForRoom(t *testing.T, sameNode, ticketStatesIt bool) (refu
 }
 
 func TestAWaitForRoomCountsTowardsAStartsTime(t *testing.T) {
-	require.Less(t, startAfterWaitingForRoom(t, true, true), 3*time.Second)
+	require.Less(t, startAfterWaitingForRoom(t, true), 3*time.Second)
 }
 
 func TestAWaitForRoomCountsAtAnotherNodeToo(t *testing.T) {
-	require.Less(t, startAfterWaitingForRoom(t, false, true), 3*time.Second)
+	require.Less(t, startAfterWaitingForRoom(t, false), 3*time.Second)
+}
+
+// Its ticket states no delay, since the coordinator lets nobody out of its line who seems to lack the time.
+func TestAWaitInLineCountsTowardsAStartsTime(t *testing.T) {
+	p, r := newAdmissionRig(wire.View{}), request()
+	r.Viewer, r.Admitted = 7, p.now
+	p.pass(1500 * time.Millisecond)
+	r.Arrived = p.now
+	var refusedAfter time.Duration
+	p.Await(p.now, r, demand.Surroundings{}, func(demand.Outcome, error) { refusedAfter = p.now.Sub(r.Admitted) })
+	p.pass(10 * time.Second)
+	require.Positive(t, refusedAfter)
+	known.Bug(t, `"4s" is not less than`, func(t require.TestingT) { require.Less(t, refusedAfter, 3*time.Second) })
 }
 
 func TestAWaitThroughAnElectionCountsTowardsAStartsTime(t *testing.T) {
@@ -271,6 +281,30 @@ func TestAWaitThroughAnElectionCountsTowardsAStartsTime(t *testing.T) {
 	}
 }
 
-func TestAWaitForRoomCountsDuringAnUpgradeToo(t *testing.T) {
-	known.Excess(t, startAfterWaitingForRoom(t, true, false), 3*time.Second, 4500*time.Millisecond)
+// An origin whose ledger lags takes a viewer who plays on for one who seeks, until the coordinator corrects it.
+func TestAGuessMakesNoKnownStartUntilTheCoordinatorCouldCorrectIt(t *testing.T) {
+	told := []wire.HoldUp{{Key: key}}
+	for name, c := range map[string]struct {
+		hint   demand.Hint
+		after  time.Duration
+		hears  wire.Answers
+		begins bool
+	}{
+		"the record comes first":     {},
+		"the player says so":         {hint: demand.Hint{Startup: true}, begins: true},
+		"the coordinator agrees":     {after: time.Second, hears: wire.Answers{HoldUps: told}, begins: true},
+		"the coordinator differs":    {after: time.Second, hears: wire.Answers{HoldUps: told, Follow: []media.Key{key}}},
+		"it has had the time to say": {after: demand.RefuseAfter - demand.TickEvery, begins: true},
+	} {
+		p, r := newAdmissionRig(wire.View{}), request()
+		r.Viewer, r.Admitted, r.Arrived, r.Hint = 7, p.now.Add(-time.Minute), p.now, c.hint
+		var got demand.Outcome
+		p.Await(p.now, r, demand.Surroundings{}, func(o demand.Outcome, _ error) { got = o })
+		p.pass(c.after)
+		c.hears.Epoch = 1
+		p.Hear(p.now, &c.hears)
+		p.Hear(p.now, &wire.Answers{Epoch: 1, Answers: []wire.Answer{{Key: key, Record: record}}})
+		require.Equal(t, record, got.Record, name)
+		require.Equal(t, c.begins, got.Begins, name)
+	}
 }

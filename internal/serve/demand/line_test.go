@@ -9,6 +9,7 @@ import (
 	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/cluster/peer"
 	"github.com/wick-cluster/wick/internal/cluster/peer/peertest"
+	"github.com/wick-cluster/wick/internal/cluster/share"
 	"github.com/wick-cluster/wick/internal/dispatch/wire"
 	"github.com/wick-cluster/wick/internal/media"
 )
@@ -23,7 +24,7 @@ func (ledByTwo) Joining() []member.ID { return nil }
 func TestAWaitIsRestatedOnceItsConnectionIsReplaced(t *testing.T) {
 	peers, now, asks := peertest.New(t, 2), time.Now(), 0
 	c := New(Config{Net: peers.Net(1), Consensus: ledByTwo{}})
-	c.table = NewTable(now, func(d *wire.Demand, _ bool) bool {
+	c.tables = NewTables(now, func(_ share.Number, d *wire.Demand, _ bool) bool {
 		asks += len(d.Asks)
 		return true
 	})
@@ -35,7 +36,7 @@ func TestAWaitIsRestatedOnceItsConnectionIsReplaced(t *testing.T) {
 		}, time.Minute, time.Millisecond)
 	}
 	connect()
-	c.table.Await(now, Request{Key: media.Key{Title: "t", Rendition: media.R720}, Arrived: now}, Surroundings{}, func(Outcome, error) {})
+	c.tables.Of("t").Await(now, Request{Key: media.Key{Title: "t", Rendition: media.R720}, Arrived: now}, Surroundings{}, func(Outcome, error) {})
 	c.tick(now)
 	require.Equal(t, 1, asks)
 
@@ -59,7 +60,7 @@ func TestWaitsAreRestatedToACoordinatorWhoseCallOvertakesItsElection(t *testing.
 		})
 	}
 	c := New(Config{Net: peers.Net(1), Consensus: ledByTwo{}})
-	c.table.Await(now, Request{Key: key, Arrived: now}, Surroundings{}, func(Outcome, error) {})
+	c.tables.Of("t").Await(now, Request{Key: key, Arrived: now}, Surroundings{}, func(Outcome, error) {})
 	c.receive(3, wire.Encode(wire.Answers{Epoch: 2}))
 	require.EqualValues(t, 3, <-restatedTo)
 }

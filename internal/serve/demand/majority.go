@@ -1,44 +1,37 @@
 package demand
 
-// An origin learns about the majority only from the answers to its heartbeats. It must tell a majority that is slow,
-// for which viewers who are watching get unsaved bytes, from one that has gone and may have elected another coordinator.
+// This file has every rule that depends on the majority. An origin learns of the majority only from the answers to
+// its heartbeats, which give times on its own clock, so an answer that was delayed proves nothing about the present.
+//
+// A segment's plan fixes its bytes, and the read lease enforces takedowns, so an uncacheable reply needs no commit.
+// A viewer who is watching therefore plays on without a majority, and even behind a partition. What that gives up is
+// the record's protection from a faulty encoder, so it lasts for WatchersOutlast however long the read lease is.
+//
+// A start is held to more, since it is owed a refusal if the majority is gone. It gets only a segment that has both
+// its copies, on the word of a coordinator that expects its majority to answer, and for wire.StartsOutlast.
 
 import (
-	"slices"
 	"time"
 
-	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/dispatch/wire"
 )
 
-// SetMembers tells the table which node it is on, how many the cluster has, and which of those have no vote yet.
-func (t *Table) SetMembers(self member.ID, members int, joining ...member.ID) {
-	t.self, t.voters, t.joining = self, members-len(joining), joining
-}
+const (
+	// WatchersOutlast is how long after a majority's last answer a viewer who is watching may get unsaved bytes.
+	WatchersOutlast = 30 * time.Second
+	// outageAfter is the time without a sign of a majority that makes an outage. It outlasts a failover.
+	outageAfter = 1500 * time.Millisecond
+	// outagesMerge is the least time between two outages. Until then, a start that the first refused may be retrying.
+	outagesMerge = 10 * time.Second
+)
 
-func (t *Table) majority() int { return t.voters/2 + 1 }
-
-func (t *Table) hasVote() bool { return !slices.Contains(t.joining, t.self) }
-
-func (t *Table) countVoters(nodes member.Set) int {
-	count := nodes.Len()
-	for _, id := range t.joining {
-		if nodes.Has(id) {
-			count--
-		}
-	}
-	return count
-}
-
-// UnconfirmedFor is the time since a coordinator that hears this node was last known to be able to commit.
-func (t *Table) UnconfirmedFor(now time.Time) time.Duration { return now.Sub(t.confirmed) }
-
-// NoteLeader takes the epoch of the leader that consensus has now. A leader becomes the coordinator only with its
-// first commit, which may be slow. Until then, its staying in office is the only sign of its majority.
-func (t *Table) NoteLeader(now time.Time, epoch member.Epoch) {
-	if epoch > t.epoch {
-		t.elected = now
-	}
+// majority is what a Table knows of it.
+type majority struct {
+	followed  time.Time // when a majority last answered a coordinator that hears this node
+	confirmed time.Time // when that coordinator could last commit, too
+	running   time.Time // when it last dispatched, and had reason to think that a majority is up
+	// lastOutage is the latest one that has ended, and those that merge with it.
+	lastOutage struct{ began, ended time.Time }
 }
 
 // hearOfMajority takes what a message of the newest coordinator says about its majority.
@@ -49,79 +42,56 @@ func (t *Table) hearOfMajority(now time.Time, m *wire.Answers) {
 			*known = at
 		}
 	}
+	wasOut, began := !t.confirmed.IsZero() && t.inOutage(now), t.outageBegan()
 	advance(&t.confirmed, m.Confirmed)
 	advance(&t.followed, max(m.Confirmed, m.Followed))
-
-	switch {
-	case m.View == nil:
-	case t.countVoters(m.View.Up) > t.majority():
-		t.bareSince = time.Time{}
-	case t.bareSince.IsZero():
-		t.bareSince = now
+	advance(&t.running, m.Running)
+	if wasOut {
+		t.lastOutage.began, t.lastOutage.ended = began, t.startsServed()
 	}
 }
 
-// epochStands reports whether no other coordinator can have been elected. To hear the last one is no proof, since
-// one that is cut off may stay in office for seconds. So a majority must have followed it lately, unless that
-// majority was bare, and the other nodes are known to be stopped still.
-func (t *Table) epochStands(now time.Time) bool {
-	followedLately := now.Sub(t.followed) < slowMajority
-	hasNoRival := t.wasBare() && now.Sub(t.othersStopped) < slowMajority
-	if !followedLately && !hasNoRival {
-		return false
+// UnconfirmedFor is the time since a coordinator that hears this node was last known to be able to commit.
+func (t *Table) UnconfirmedFor(now time.Time) time.Duration { return now.Sub(t.confirmed) }
+
+func (t *Table) commitsAreLate(now time.Time) bool { return t.UnconfirmedFor(now) >= wire.LateCommit }
+
+// startsServed is when cold starts were last known to be served, with or without their commits.
+func (t *Table) startsServed() time.Time {
+	return t.confirmed.Add(min(max(0, t.running.Sub(t.confirmed)), wire.StartsOutlast))
+}
+
+// UnservedFor is the time since then. Readiness and admission go by it, where repair and commands go by UnconfirmedFor.
+func (t *Table) UnservedFor(now time.Time) time.Duration { return now.Sub(t.startsServed()) }
+
+// inOutage reports whether a cold start has nothing to hope for.
+func (t *Table) inOutage(now time.Time) bool { return t.UnservedFor(now) >= outageAfter }
+
+// startsDoWithoutCommits reports whether a start may have a claim's copies. The coordinator must have spoken for its
+// majority when commits were late already: one that has lost it may take a moment to find that out.
+func (t *Table) startsDoWithoutCommits(now time.Time) bool {
+	vouched := t.running.Sub(t.confirmed) >= wire.LateCommit
+	return vouched && !t.inOutage(now) && t.UnconfirmedFor(now) < wire.StartsOutlast
+}
+
+// outageBegan is when cold starts were last served without a break, if there is an outage now.
+func (t *Table) outageBegan() time.Time {
+	if t.startsServed().Sub(t.lastOutage.ended) < outagesMerge {
+		return t.lastOutage.began
 	}
-	return t.mayHaveMajority(now)
+	return t.startsServed()
 }
 
-// wasBare reports whether the majority had no node to spare when it last answered. A partition shrinks the view too,
-// but later than this, since a silent node stays in it for over a second.
-func (t *Table) wasBare() bool {
-	return !t.bareSince.IsZero() && t.bareSince.Sub(t.followed) < slowMajority
+// precededOutage reports whether a moment came at least so long before the outage.
+func (t *Table) precededOutage(moment time.Time, by time.Duration) bool {
+	return t.outageBegan().Sub(moment) >= by
 }
 
-// epochIsInDoubt reports whether requests wait for a bare majority whose last answer is about to be too old.
-func (t *Table) epochIsInDoubt(now time.Time) bool {
-	return len(t.waits) > 0 && now.Sub(t.followed) >= slowMajority/2 && t.wasBare() && t.mayHaveMajority(now)
-}
+// watchersPlayOn reports whether a majority has answered lately enough for a viewer who is watching to get unsaved bytes.
+func (t *Table) watchersPlayOn(now time.Time) bool { return now.Sub(t.followed) < WatchersOutlast }
 
-// noteStopped takes the members that were not running at some time. That counts if the other voters are a bare majority,
-// which can't do without this node. If they seem fewer, a firewall may be refusing on behalf of nodes that run.
-func (t *Table) noteStopped(at time.Time, stopped member.Set) {
-	if t.hasVote() && t.voters-t.countVoters(stopped) == t.majority() {
-		t.othersStopped = at
-	}
-}
-
-// mayHaveMajority reports whether the last coordinator that this node heard is still worth waiting for. A coordinator
-// that has lost its majority falls silent. But if the majority needed this very node, the silence may be only this
-// node's own bad link, and a viewer would do no better at another.
-func (t *Table) mayHaveMajority(now time.Time) bool {
-	if t.UnconfirmedFor(now) >= slowestMajority {
-		return false
-	}
-	up := t.countVoters(t.view.Up)
-	isNeeded := t.hasVote() && t.view.Up.Has(t.self) && up <= t.majority()
-	wasMissed := up > 0 && up < t.majority()
-	return now.Sub(t.heard) < outageAfter || isNeeded || wasMissed
-}
-
-// majorityIsOnlySlow reports whether a majority is known to be up, however long ago it last committed. It must
-// answer a leader, and the disks must take writes.
-func (t *Table) majorityIsOnlySlow(now time.Time) bool {
-	answers := now.Sub(t.followed) < outageAfter || now.Sub(t.elected) <= wire.DemandEvery
-	return answers && !t.hasNoRoom()
-}
-
-// majorityIsGone reports whether this node has listened for a majority in vain, so that a request should not wait for one.
-// A link that stalls looks like a partition, so the silence must last as long as a refusal in time allows. And the node
-// must have been there to hear an answer for as long as a failover takes, which it was not while paused or starting.
+// majorityIsGone reports whether even a viewer who is watching should be refused. A request that a node has only just
+// taken up, as after a restart, first gives the coordinator the time to be heard.
 func (t *Table) majorityIsGone(now time.Time, waiter *Waiter) bool {
-	if t.majorityIsOnlySlow(now) {
-		return false
-	}
-	listened := t.UnconfirmedFor(now) - t.pauses.after(t.confirmed)
-	if t.confirmed.IsZero() { // the request came under a read lease, so there was a majority then
-		listened = now.Sub(waiter.joined)
-	}
-	return t.UnconfirmedFor(now) >= RefuseAfter && listened >= outageAfter && !t.mayHaveMajority(now)
+	return !t.watchersPlayOn(now) && now.Sub(waiter.joined) >= outageAfter
 }

@@ -19,7 +19,7 @@ import (
 	"github.com/wick-cluster/wick/internal/serve/demand"
 )
 
-func TestAWatcherIsRefusedOnlyAfterAWholeDeadlineOfSilence(t *testing.T) {
+func TestAWatcherWithNoBytesIsRefusedOnlyAfter30SecondsWithoutAMajority(t *testing.T) {
 	r := watching()
 	born, lastHeard := r.Arrived.Add(-time.Minute), r.Arrived.Add(5*time.Second)
 	table := demand.NewTable(born, func(*wire.Demand, bool) bool { return true })
@@ -34,7 +34,7 @@ func TestAWatcherIsRefusedOnlyAfterAWholeDeadlineOfSilence(t *testing.T) {
 		table.Tick(now)
 	}
 	require.ErrorIs(t, refusal, demand.ErrNoMajority)
-	require.Equal(t, demand.RefuseAfter, now.Sub(lastHeard))
+	require.Equal(t, 30*time.Second, now.Sub(lastHeard))
 }
 
 func TestAViewerWhoseLastSegmentCameUnsavedFromAnotherNodePlaysOn(t *testing.T) {
@@ -93,19 +93,8 @@ func TestARestartedNodeListensBeforeItRefusesAWatcherThatItInherited(t *testing.
 	require.Equal(t, 1500*time.Millisecond, now.Sub(leased))
 }
 
-func TestAWatcherOutwaitsANewLeadersFirstCommit(t *testing.T) {
-	p, answer := pauseWithRequest(watching().Hint, 0)
-	for end := p.now.Add(10 * time.Second); p.now.Before(end); p.Tick(p.now) {
-		p.now = p.now.Add(demand.TickEvery)
-		p.NoteLeader(p.now, p.view.Epoch+1)
-	}
-	require.NoError(t, *answer)
-	p.Tick(p.now.Add(time.Second / 2))
-	require.ErrorIs(t, *answer, demand.ErrNoMajority, "once that leader has gone")
-}
-
-func TestWhatMayBeASeekIsAnsweredInTimeThoughTheMajorityReturnsMeanwhile(t *testing.T) {
-	require.ErrorIs(t, repeatAsAnOutageEnds(request()), demand.ErrNoMajority)
+func TestAWatcherFromAnotherNodeIsNotRefusedAgainOnceAnOutageHasEnded(t *testing.T) {
+	require.NoError(t, repeatAsAnOutageEnds(request()))
 	require.NoError(t, repeatAsAnOutageEnds(watching()))
 }
 
@@ -115,7 +104,7 @@ func repeatAsAnOutageEnds(r demand.Request) (answer error) {
 	p.pass(time.Second)
 	r.Viewer, r.Admitted, r.Arrived = 7, p.now.Add(-time.Minute), p.now
 	p.Await(p.now, r, demand.Surroundings{Follows: true}, func(demand.Outcome, error) {})
-	for end := p.now.Add(3 * time.Second); p.now.Before(end); p.Tick(p.now) {
+	for end := p.now.Add(demand.WatchersOutlast + time.Second); p.now.Before(end); p.Tick(p.now) {
 		p.now = p.now.Add(demand.TickEvery)
 	}
 	r.Arrived = p.now
@@ -130,7 +119,7 @@ func TestAWatchersDeadlineOwesNothingToItsAdmission(t *testing.T) {
 		r := watching()
 		r.Viewer, r.Admitted, r.Delayed = 7, r.Arrived.Add(-700*time.Millisecond), delayed
 		table := demand.NewTable(r.Arrived.Add(-time.Minute), func(*wire.Demand, bool) bool { return true })
-		table.Hear(r.Arrived, &wire.Answers{Confirmed: time.Minute - time.Second})
+		table.Hear(r.Arrived, &wire.Answers{Confirmed: time.Minute - demand.WatchersOutlast})
 		var refusal error
 		table.Await(r.Arrived, r, demand.Surroundings{}, func(_ demand.Outcome, err error) { refusal = err })
 		now := r.Arrived

@@ -40,7 +40,7 @@ func TestANodeThatPausedStillRefusesAStartAtOnce(t *testing.T) {
 func TestANodeThatPausedStillNoticesAnOutage(t *testing.T) {
 	for _, tickEvery := range []time.Duration{demand.TickEvery, 2 * time.Second} {
 		p, answer := pauseWithRequest(watching().Hint, 3*time.Second)
-		for end := p.now.Add(1500 * time.Millisecond); p.now.Before(end); {
+		for end := p.now.Add(demand.WatchersOutlast - 3*time.Second); p.now.Before(end); {
 			p.now = p.now.Add(tickEvery)
 			p.Tick(p.now)
 		}
@@ -51,7 +51,7 @@ func TestANodeThatPausedStillNoticesAnOutage(t *testing.T) {
 func TestANodeThatPausedDoesNotTakeASlowMajorityForALostOne(t *testing.T) {
 	for _, pause := range []time.Duration{3 * time.Second, 20 * time.Second} {
 		p, answer := pauseWithRequest(watching().Hint, pause)
-		for end := p.now.Add(20 * time.Second); p.now.Before(end); p.Tick(p.now) {
+		for end := p.now.Add(2 * demand.WatchersOutlast); p.now.Before(end); p.Tick(p.now) {
 			p.now = p.now.Add(demand.TickEvery)
 			p.Hear(p.now, &wire.Answers{Epoch: p.view.Epoch, Followed: p.now.Sub(p.born)})
 		}
@@ -76,7 +76,7 @@ func TestANodeThatPausesTwiceBeforeItReadsItsLinkRefusesNobodyWhoIsWatching(t *t
 					time.Sleep(demand.TickEvery * 5 / 2)
 				}
 			}()
-			ctx, cancel := context.WithTimeout(t.Context(), 7*time.Second)
+			ctx, cancel := context.WithTimeout(t.Context(), demand.WatchersOutlast+2*time.Second)
 			defer cancel()
 			_, err := r.Await(ctx, watching())
 			<-ctx.Done()

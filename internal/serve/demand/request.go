@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/wick-cluster/wick/internal/dispatch/playhead"
 	"github.com/wick-cluster/wick/internal/dispatch/wire"
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/media"
@@ -17,12 +18,14 @@ import (
 // Seen takes a warm hit, so that the coordinator can count the viewer and encode ahead.
 // It says whether the request began playback, as far as this node can tell.
 func (t *Table) Seen(now time.Time, r Request, s Surroundings) (starts bool) {
-	request := t.follow(now, r, s)
+	request := t.follow(now, r, s, wire.Nothing)
 	t.serve(now, r.Viewer, r.Key)
 	if r.Viewer != 0 && r.Key.Rendition.Kind() == media.Video && t.slotsAreShort() { // it may reload at any node
 		t.pending.Playing = append(t.pending.Playing, r.Viewer)
 	}
-	t.lost -= t.lost / lostMemory
+	if !r.Key.Rendition.IsPrepared() {
+		t.lost -= t.lost / lostMemory
+	}
 	// Behind a balancer most hits look like starts. But admission waits only for a ticket's first request.
 	mayBeFirst := request.Ask.MayStart() && !r.underWay(now)
 	if mayBeFirst || request.Ask.NearsUnsaved() || request.In > 0 {
@@ -57,9 +60,8 @@ func (t *Table) tell(r wire.Request) {
 
 // Await calls wake once a segment that this node's ledger lacks is saved, or can't be.
 func (t *Table) Await(now time.Time, r Request, s Surroundings, wake func(Outcome, error)) *Waiter {
-	request := t.follow(now, r, s)
-	request.Ask.Need = wire.Segment
-	waiter := t.join(now, request, r, s.Follows, wake)
+	request := t.follow(now, r, s, wire.Segment)
+	waiter := t.join(now, request, r, s, wake)
 	waiter.leaps = s.Leaps
 	return waiter
 }
@@ -75,10 +77,10 @@ func (t *Table) Rebuild(now time.Time, r Request, s Surroundings, failed ledger.
 	case p == media.Start:
 		ask.Start, ask.Due = wire.Unsure, 0
 	}
-	if !p.Background() {
+	if !p.Background() && !r.Key.Rendition.IsPrepared() {
 		t.lost = min(1, t.lost+1.0/lostMemory)
 	}
-	return t.join(now, wire.Request{Viewer: r.Viewer, Ask: ask}, r, s.Follows, func(o Outcome, err error) {
+	return t.join(now, wire.Request{Viewer: r.Viewer, Ask: ask}, r, s, func(o Outcome, err error) {
 		if err == nil && o.Record.Digest != failed.Digest {
 			err = fmt.Errorf("rebuild %s: the coordinator has the hash %s, and this node %s", r.Key, o.Record.Digest, failed.Digest)
 		}
@@ -86,31 +88,13 @@ func (t *Table) Rebuild(now time.Time, r Request, s Surroundings, failed ledger.
 	})
 }
 
-func (t *Table) serve(now time.Time, viewer wire.ViewerID, key media.Key) {
-	v := visitOf(viewer, key)
-	count, _ := t.served.Get(now, v)
-	t.served.Put(now, v, count+1)
-	if viewer != 0 && key.Rendition.Kind() == media.Video {
-		t.viewers.Put(now, viewer, struct{}{})
-	}
-}
-
-// isDeclared reports whether a viewer's own word or past shows that a request is a start, whatever others are
-// playing. A player goes on saying so until it has some buffer, so its word does not count once it has had a segment.
-func (t *Table) isDeclared(now time.Time, r Request) bool {
-	_, wasRefused := t.refused.Get(now, visitOf(r.Viewer, r.Key))
-	justServed, _ := t.served.Get(now, visitOf(r.Viewer, r.Key.At(r.Key.Index-1)))
-	saysSo := r.Hint.DeclaresStart() || wasRefused
-	return saysSo && justServed == 0
-}
-
 // follow classifies a request, as far as this node can. The player's own word holds.
-func (t *Table) follow(now time.Time, r Request, s Surroundings) wire.Request {
-	request := wire.Request{Viewer: r.Viewer, Ask: wire.Ask{Key: r.Key, Ahead: s.Ahead}, In: s.In}
+func (t *Table) follow(now time.Time, r Request, s Surroundings, need wire.Need) wire.Request {
+	request := wire.Request{Viewer: r.Viewer, Ask: wire.Ask{Key: r.Key, Need: need, Ahead: s.Ahead}, In: s.In}
 	ask := &request.Ask
 	switch hint := r.Hint; {
 	case hint.Probe:
-		return wire.Request{Ask: wire.Ask{Key: r.Key, Start: wire.Probes}}
+		return wire.Request{Ask: wire.Ask{Key: r.Key, Need: need, Start: wire.Probes}}
 	case hint.HasDeadline && hint.Deadline > 0:
 		ask.Start, ask.Due = wire.Continues, hint.Deadline
 	case hint.Buffer > 0:
@@ -136,8 +120,9 @@ func (t *Table) follow(now time.Time, r Request, s Surroundings) wire.Request {
 // guess classifies a request that has no ticket: it continues if it follows a segment that was served here.
 func (t *Table) guess(now time.Time, key media.Key) (wire.Start, time.Duration) {
 	before := visit{key: key.At(key.Index - 1)}
-	if count, _ := t.served.Get(now, before); count > 0 {
-		t.served.Put(now, before, count-1)
+	if s, _ := t.served.Get(now, before); s.count > 0 {
+		s.count--
+		t.served.Put(now, before, s)
 		return wire.Continues, usualBuffer
 	}
 	if t.expects(now, key) {
@@ -162,9 +147,10 @@ func (r *Request) timeLostInAdmission() time.Duration {
 }
 
 // join adds a request to a wait. The coordinator hears at once of a new or more pressing one.
-func (t *Table) join(now time.Time, request wire.Request, r Request, follows bool, wake func(Outcome, error)) *Waiter {
-	request.WatchesLog = t.view.Large && request.Viewer != 0 && request.Ask.Need == wire.Segment && follows && !r.Hint.Startup
+func (t *Table) join(now time.Time, request wire.Request, r Request, s Surroundings, wake func(Outcome, error)) *Waiter {
+	request.WatchesLog = t.view.Large && request.Viewer != 0 && request.Ask.Need == wire.Segment && s.Follows && !r.Hint.Startup
 	t.tell(request)
+	r.Hint.Starved = t.hasStalled(now, r)
 	ask := request.Ask
 	due, starts := now.Add(ask.Due), ask.MayStart()
 	at := slices.IndexFunc(t.waits[ask.Key], func(w *wait) bool { return w.ask.Need == ask.Need && slices.Equal(w.ask.Holders, ask.Holders) })
@@ -179,7 +165,7 @@ func (t *Table) join(now time.Time, request wire.Request, r Request, follows boo
 	w.watchesLog = request.WatchesLog && !w.needsAnswer()
 	switch {
 	case len(w.waiters) == 0:
-		w.unheard = !t.post(hurry) || t.UnconfirmedFor(now) >= outageAfter
+		w.unheard = !t.post(hurry) || t.inOutage(now)
 	case ask.Start == wire.Probes:
 	case w.ask.Start == wire.Probes, w.due.Sub(due) > time.Second, starts && !w.ask.MayStart():
 		w.ask, w.viewer, w.due = ask, request.Viewer, due
@@ -188,25 +174,19 @@ func (t *Table) join(now time.Time, request wire.Request, r Request, follows boo
 		t.post(hurry)
 	}
 	waiter := &Waiter{
-		Starts:        starts,
-		declared:      t.isDeclared(now, r),
-		skips:         r.Hint.Skips,
-		probes:        r.Hint.Probe,
-		viewer:        request.Viewer,
-		wait:          w,
-		arrived:       r.Arrived,
-		joined:        now,
-		wake:          wake,
-		came:          r.Arrived,
-		mayHavePlayed: r.Viewer != 0 && r.Key.Index > 0 && r.Arrived.Sub(r.Admitted) >= UnsavedAfter,
+		evidence: playhead.Evidence{
+			Trail: ask.Start, Declared: t.isDeclared(now, r),
+			OldTicket: r.Viewer != 0 && r.Key.Index > 0 && r.Arrived.Sub(r.Admitted) >= UnsavedAfter,
+		},
+		skips: r.Hint.Skips, viewer: request.Viewer, wait: w, history: t.historyOf(now, r, s), arrived: r.Arrived, joined: now, wake: wake, came: r.Arrived,
+	}
+	if r.Hint.Probe { // a rebuild is asked for like any other
+		waiter.evidence.Trail = wire.Probes
 	}
 	if starts {
 		waiter.arrived = r.Arrived.Add(-r.timeLostInAdmission())
 	}
-	waiter.follows = follows || t.mayHavePlayedOnFullDisks(now, r, waiter)
-	if t.majorityIsGone(now, waiter) {
-		_, waiter.inOutage = t.inOutage.Get(now, visitOf(r.Viewer, r.Key))
-	}
+	waiter.evidence.Follows = s.Follows || t.mayBeFilling(now, r) || t.mayHavePlayedOnFullDisks(now, r, waiter)
 	w.waiters = append(w.waiters, waiter)
 	return waiter
 }

@@ -12,8 +12,8 @@ import (
 // capWithin is how long a player waits for the coordinator before it is told to keep its cap.
 const capWithin = time.Second
 
-// savedPollEvery is the time between the polls of a viewer whose title is wholly saved.
-const savedPollEvery = 20 * time.Second
+// SavedPollEvery is the time between the polls of a viewer whose title is wholly saved.
+const SavedPollEvery = 20 * time.Second
 
 // poll is a player that waits to be steered.
 type poll struct {
@@ -24,7 +24,7 @@ type poll struct {
 
 // Steer calls wake with a viewer's next cap, now or later. While there is room for all, it asks nobody.
 func (t *Table) Steer(now time.Time, present wire.Cap, wake func(wire.Cap)) {
-	if !t.slotsAreShort() && !present.Capped {
+	if !t.slotsAreShort() && !t.view.Advises && !present.Capped {
 		wake(present)
 		return
 	}
@@ -52,12 +52,12 @@ func (t *Table) expirePolls(now time.Time) {
 }
 
 // Steer is Table.Steer, but answers a viewer's first poll at once. Shaka plays nothing before that.
-func (c *Client) Steer(ctx context.Context, present wire.Cap, admitted time.Time) wire.Cap {
+func (c *Client) Steer(ctx context.Context, title media.TitleID, present wire.Cap, admitted time.Time) wire.Cap {
 	if time.Since(admitted) < wire.PollEvery {
 		return present
 	}
 	answer := make(chan wire.Cap, 1)
-	c.locked(func(now time.Time) { c.table.Steer(now, present, func(next wire.Cap) { answer <- next }) })
+	c.locked(func(now time.Time) { c.tables.Of(title).Steer(now, present, func(next wire.Cap) { answer <- next }) })
 	select {
 	case next := <-answer:
 		return next
@@ -78,5 +78,5 @@ func (c *Client) PollEvery(title *media.Title, told wire.Cap) time.Duration {
 			return wire.PollEvery
 		}
 	}
-	return savedPollEvery
+	return SavedPollEvery
 }

@@ -1,6 +1,7 @@
 package demand
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/wick-cluster/wick/internal/dispatch/audience"
@@ -16,8 +17,20 @@ type Surroundings struct {
 	In int
 	// Follows says that the segment before is saved in some rung. It is read only for a segment that must be encoded.
 	Follows bool
+	// SavedBack is otherwise how many places back the nearest such segment lies, or 0 if none does within lookBack.
+	SavedBack int
+	// SavedSinceAdmission says that the nearest one was saved after the request's ticket was issued.
+	SavedSinceAdmission bool
 	// Leaps says that neither the segment nor the one before is saved in this rung, as after a seek.
 	Leaps bool
+}
+
+// nearestSaved is how many places back the nearest saved segment lies, or 0 if none does within lookBack.
+func (s Surroundings) nearestSaved() int {
+	if s.Follows {
+		return 1
+	}
+	return s.SavedBack
 }
 
 // Around reads the surroundings of a request.
@@ -27,6 +40,9 @@ func Around(l Ledger, r Request, cold bool) (s Surroundings) {
 		s.Leaps = !slices.Contains(before, true)
 	}
 	s.Follows = cold && inbox.Follows(l, &r.Title.Plan, r.Key)
+	if cold && !s.Follows {
+		s.SavedBack = savedBack(l, r)
+	}
 	sight := uint32(wire.MaxLookahead)
 	if r.Key.Rendition.Kind() == media.Video {
 		sight = wire.Horizon
@@ -41,6 +57,21 @@ func Around(l Ledger, r Request, cold bool) (s Surroundings) {
 		s.In = max(0, slices.Index(saved, false))
 	}
 	return s
+}
+
+// lookBack covers the segments that a viewer plays through the longest outage, with a buffer's worth more.
+const lookBack = 16
+
+func savedBack(l Ledger, r Request) (nearest int) {
+	count := min(lookBack, r.Key.Index)
+	for first := range r.Title.Plan.InEachRung(r.Key.At(r.Key.Index - count)) {
+		saved, _ := l.Saved(first, count) // unreadable is not saved
+		slices.Reverse(saved)
+		if back := slices.Index(saved, true) + 1; back > 0 {
+			nearest = min(back, cmp.Or(nearest, back))
+		}
+	}
+	return nearest
 }
 
 // ArrivalAt describes a new viewer of a title, by what this node's ledger has of it.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
+	"github.com/wick-cluster/wick/internal/cluster/share"
 	"github.com/wick-cluster/wick/internal/dispatch/fading"
 	"github.com/wick-cluster/wick/internal/dispatch/playhead"
 	"github.com/wick-cluster/wick/internal/dispatch/wire"
@@ -24,11 +25,6 @@ const (
 	RefuseAfter = wire.AnswerWithin
 	// encodeGrace is how much longer a start is held whose encode is under way, and may yet end in time.
 	encodeGrace = wire.SlightHoldUp / 2
-	// outageAfter is the time without a sign of a majority that makes an outage. It outlasts a failover.
-	outageAfter = 1500 * time.Millisecond
-	// slowestMajority is how long a coordinator that is still heard may go unconfirmed. It outlasts the pauses of a
-	// bare majority.
-	slowestMajority = 5*time.Second + outageAfter
 	// TickEvery is how often the owner of a Table calls Tick.
 	TickEvery = wire.DemandEvery / 2
 	// restateEvery is how often a wait is restated. Messages are lost only with their connection.
@@ -47,34 +43,28 @@ type Table struct {
 	// send reports false if there is no coordinator. What matters is restated later.
 	send func(d *wire.Demand, hurry bool) bool
 
-	self    member.ID
-	voters  int
-	joining []member.ID // the members that have no vote yet
-
-	born, beat    time.Time
-	served        fading.Map[visit, int]              // requests that have not been continued
-	refused       fading.Map[visit, struct{}]         // starts that had tickets
-	inOutage      fading.Map[visit, struct{}]         // requests with tickets that were refused for want of a majority
-	viewers       fading.Map[wire.ViewerID, struct{}] // who got video
-	vouched       time.Time                           // when the coordinator last heard of them all
-	untold        []wire.RefusedStart                 // until the next heartbeat
-	playheads     playhead.Table
-	waits         map[media.Key][]*wait
-	pending       wire.Demand
-	epoch         member.Epoch // the highest heard from
-	view          *wire.View   // its last
-	heard         time.Time    // when that one last spoke
-	followed      time.Time    // when a majority last answered a coordinator that hears this node
-	confirmed     time.Time    // when that coordinator could last commit, too
-	elected       time.Time    // when consensus last had a leader that has yet to speak as coordinator
-	bareSince     time.Time    // zero while more nodes are up than a majority needs
-	othersStopped time.Time    // when too few nodes last ran to elect anybody without this one
-	polls         []poll       // oldest first
-	succeeded     time.Time    // when the last coordinator followed another
-	lackedRoom    time.Time    // when the disks last took no copies
-	hits          []hit        // oldest first
-	pauses        pauses
+	born, beat time.Time
+	served     fading.Map[visit, serving]
+	refused    fading.Map[visit, struct{}]         // starts that had tickets
+	playedTo   fading.Map[visit, struct{}]         // requests whose players said that they were playing
+	viewers    fading.Map[wire.ViewerID, struct{}] // who got video
+	vouched    time.Time                           // when the coordinator last heard of them all
+	untold     []wire.RefusedStart                 // until the next heartbeat
+	playheads  *playhead.Table
+	waits      map[media.Key][]*wait
+	pending    wire.Demand
+	epoch      member.Epoch // the highest heard from
+	view       *wire.View   // its last
+	heard      time.Time    // when that one last spoke
+	polls      []poll       // oldest first
+	succeeded  time.Time    // when the last coordinator followed another
+	lackedRoom time.Time    // when the disks last took no copies
+	hits       []hit        // oldest first
+	majority
 	admissions
+
+	lease      share.Lease // of the queue that was last heard
+	leastLease share.Lease // that has not ended, by the ledger
 }
 
 // visit is a segment as one viewer asks for it. All who have no ticket count as one.
@@ -86,9 +76,14 @@ type visit struct {
 // visitOf leaves out the rung if there is a ticket, since that shows the viewer to be the same in any.
 func visitOf(viewer wire.ViewerID, key media.Key) visit {
 	if viewer != 0 {
-		key.Title, key.Rendition = key.Title.Base(), key.Rendition.Kind().Track(0)
+		key = inAnyRung(key)
 	}
 	return visit{viewer, key}
+}
+
+func inAnyRung(key media.Key) media.Key {
+	key.Title, key.Rendition = key.Title.Base(), key.Rendition.Kind().Track(0)
+	return key
 }
 
 // wait is the requests that need the same of one segment.
@@ -123,35 +118,35 @@ func (w *wait) restatedEvery(now time.Time) time.Duration {
 
 // Waiter is one request that waits.
 type Waiter struct {
-	Starts   bool // it begins playback, as far as this node can tell
-	declared bool // its player says so, or it repeats a start that was refused
-	follows  bool // a viewer may be playing on to its segment
-	leaps    bool // as in Surroundings
-	skips    bool // its player would not ask again
-	probes   bool // it wants only the headers
-	inOutage bool // it repeats one that was refused in an outage, which has yet to end
+	evidence playhead.Evidence // which grows while it waits
+	leaps    bool              // neither its segment nor the one before is saved in this rung
+	skips    bool              // its player would not ask again
 	viewer   wire.ViewerID
 	wait     *wait
 	arrived  time.Time
 	joined   time.Time // later, if it was in line for its address's allowance or looked for a copy
 	wake     func(Outcome, error)
+	history
 
 	// These are for unsaved bytes. A request gets none unless makeLocally is set, which leads to Table.Made.
-	makeLocally   func()
-	made          Outcome
-	came          time.Time // as arrived, but without the time lost in admission
-	mayHavePlayed bool      // its ticket is old enough for it to have had such bytes before
+	makeLocally func()
+	made        Outcome
+	lateBy      time.Duration // how late commits were when it was last found to need them, or 0 on full disks
+	came        time.Time     // as arrived, but without the time lost in admission
 }
 
-// newcomer reports whether a request is known to begin playback, and so may be refused.
-func (waiter *Waiter) newcomer() bool {
-	mayBeWatching := waiter.follows && !waiter.declared
-	return waiter.Starts && !mayBeWatching
+func (waiter *Waiter) class() playhead.Class { return playhead.Classify(waiter.evidence) }
+
+// isKnownStart reports whether a request may be refused as a start. This node's ledger can lag, so its own guess counts
+// only once the coordinator has had the chance to correct it.
+func (waiter *Waiter) isKnownStart(now time.Time) bool {
+	isSure := waiter.evidence.Declared || waiter.wait.told.After(waiter.joined) || !now.Before(waiter.lastCall())
+	return isSure && waiter.class().Begins()
 }
 
 // NewTable returns a table with nothing in it.
 func NewTable(now time.Time, send func(d *wire.Demand, hurry bool) bool) *Table {
-	return &Table{send: send, born: now, waits: map[media.Key][]*wait{}, view: &wire.View{}}
+	return &Table{send: send, born: now, playheads: playhead.NewTable(fading.Memory), waits: map[media.Key][]*wait{}, view: &wire.View{}}
 }
 
 func (t *Table) remove(waiter *Waiter) (found bool) {

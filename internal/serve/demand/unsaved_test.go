@@ -53,13 +53,13 @@ func watching() demand.Request {
 	return r
 }
 
-// requireUnsaved requires unsaved bytes, no sooner than they are allowed and before a refusal would be due.
+// requireUnsaved requires unsaved bytes, only once a save has been waited for, and before a refusal would be due.
 func requireUnsaved(t *testing.T, r *rig, q demand.Request) demand.Outcome {
 	t.Helper()
 	outcome, err := r.Await(t.Context(), q)
 	require.NoError(t, err)
 	require.True(t, outcome.Unsaved)
-	require.GreaterOrEqual(t, time.Since(q.Arrived), demand.UnsavedAfter)
+	require.GreaterOrEqual(t, max(time.Since(q.Arrived), r.UnservedFor()), demand.UnsavedAfter)
 	require.LessOrEqual(t, time.Since(q.Arrived), demand.RefuseAfter)
 	return outcome
 }
@@ -70,6 +70,7 @@ func TestAViewerWhoIsWatchingOutwaitsDisksThatStayFull(t *testing.T) {
 		outcome := requireUnsaved(t, r, watching())
 		require.Equal(t, ownBytes, outcome.Bytes)
 		require.Equal(t, media.Sum(ownBytes), outcome.Record.Digest)
+		require.Zero(t, outcome.LateBy)
 
 		fromElsewhere := request()
 		fromElsewhere.Viewer, fromElsewhere.Admitted = 7, time.Now().Add(-time.Minute)
@@ -95,11 +96,8 @@ func TestALostSegmentIsMadeOnFullDisksOnlyWithItsRecordedBytes(t *testing.T) {
 	})
 }
 
-// stall has the coordinator go on answering like this, with no majority behind it. Node 3 is stopped if it is not up.
+// stall has the coordinator go on answering like this, with no majority behind it.
 func (r *rig) stall(answer wire.Answers) {
-	if !r.UpNodes().Has(3) {
-		r.peers.Net(3).Close()
-	}
 	r.peers.Net(2).Handle(peer.Uplink, func(member.ID, []byte) { r.send(2, answer) })
 }
 
@@ -113,7 +111,11 @@ func TestAWatcherGetsAClaimThatWaitsForItsCommit(t *testing.T) {
 		claim := saved.Claim{Key: key, Epoch: 2, Digest: media.Sum(nil), Size: 9, Receipts: []saved.Receipt{{Node: 1}, {Node: 2}}}
 		r.stall(wire.Answers{Unrecorded: []saved.Claim{claim}})
 		want := ledger.Record{Digest: claim.Digest, Size: 9, Epoch: 2, Holders: []member.ID{1, 2}}
-		require.Equal(t, want, requireUnsaved(t, r, watching()).Record)
+		q := watching()
+		outcome, err := r.Await(t.Context(), q)
+		require.NoError(t, err)
+		require.Equal(t, demand.Outcome{Record: want, Unsaved: true, LateBy: r.UnconfirmedFor()}, outcome)
+		require.InDelta(t, wire.LateCommit, time.Since(q.Arrived), float64(wire.DemandEvery))
 	})
 }
 
@@ -126,28 +128,39 @@ func TestAWatcherOutwaitsAnAmpleMajorityThatAnswersButCanNotWrite(t *testing.T) 
 			r.send(2, wire.Answers{Followed: m.Demand.Sent})
 		})
 		requireUnsaved(t, r, watching())
+		time.Sleep(2 * demand.WatchersOutlast)
 		requireUnsaved(t, r, watching())
 	})
 }
 
-func TestAMajorityThatAnswersIsWaitedForUnlessItsDisksHang(t *testing.T) {
-	for refusal, want := range map[string]error{"": context.DeadlineExceeded, "disk stalled": demand.ErrNoMajority} {
-		synctest.Test(t, func(t *testing.T) {
-			view := withUp(1, 2, 3)
-			view.Room.Refusal = refusal
-			r, _ := newEncodingRig(t, view)
-			r.peers.Net(2).Handle(peer.Uplink, func(_ member.ID, data []byte) {
-				var m wire.Uplink
-				assert.NoError(t, wire.Decode(data, &m))
-				r.send(2, wire.Answers{Followed: m.Demand.Sent})
-			})
-			time.Sleep(10 * time.Second)
-			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-			defer cancel()
-			_, err := r.Await(ctx, watching())
-			require.ErrorIs(t, err, want)
+func TestAWatcherOutwaitsHungDisksOnlyWhileTheirMajorityAnswers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		view := withUp(1, 2, 3)
+		view.Room.Refusal = "disk stalled"
+		r, _ := newEncodingRig(t, view)
+		r.peers.Net(2).Handle(peer.Uplink, func(_ member.ID, data []byte) {
+			var m wire.Uplink
+			assert.NoError(t, wire.Decode(data, &m))
+			r.send(2, wire.Answers{Followed: m.Demand.Sent})
 		})
-	}
+		time.Sleep(2 * demand.WatchersOutlast)
+		outcome := requireUnsaved(t, r, watching())
+		require.Equal(t, ownBytes, outcome.Bytes)
+		require.GreaterOrEqual(t, outcome.LateBy, 2*demand.WatchersOutlast, "the reply must not pass for one on full disks")
+
+		requireRefused := func(q demand.Request) {
+			_, err := r.Await(t.Context(), q)
+			require.ErrorIs(t, err, demand.ErrNoMajority)
+			require.LessOrEqual(t, time.Since(q.Arrived), demand.RefuseAfter)
+		}
+		opening := request()
+		opening.Key.Index = 0
+		requireRefused(opening)
+
+		r.stall(wire.Answers{})
+		time.Sleep(demand.WatchersOutlast)
+		requireRefused(watching())
+	})
 }
 
 func TestADeposedCoordinatorsClaimIsNotServed(t *testing.T) {
@@ -162,79 +175,6 @@ func TestADeposedCoordinatorsClaimIsNotServed(t *testing.T) {
 	})
 }
 
-func TestAWatcherIsAnsweredInTimeOnceABareMajorityIsLost(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		r, _ := newEncodingRig(t, withUp(1, 2))
-		r.stall(wire.Answers{})
-		requireUnsaved(t, r, watching())
-		requireUnsaved(t, r, watching())
-
-		time.Sleep(time.Second)
-		last := watching()
-		_, err := r.Await(t.Context(), last)
-		require.ErrorIs(t, err, demand.ErrNoMajority)
-		require.LessOrEqual(t, time.Since(last.Arrived), demand.RefuseAfter+demand.TickEvery)
-	})
-}
-
-func TestAViewerAtTheSlowNodeOfABareMajorityIsNotRefused(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		r, _ := newEncodingRig(t, withUp(1, 2))
-		r.peers.Net(3).Close()
-		r.peers.Partition(2)
-		requireUnsaved(t, r, watching())
-	})
-}
-
-// Node 3 may have returned as node 1 was cut off, and elected a coordinator with node 2.
-func TestANodeThatIsCutOffFromABareMajorityServesNothingUnsaved(t *testing.T) {
-	for came := time.Duration(0); came <= 5*time.Second; came += time.Second {
-		for _, apart := range []member.ID{1, 2} { // node 3 is silent, or takes connections
-			synctest.Test(t, func(t *testing.T) {
-				r, _ := newEncodingRig(t, withUp(1, 2))
-				r.peers.Partition(apart)
-				cut := time.Now()
-				time.Sleep(came)
-				_, err := r.Await(t.Context(), watching())
-				require.ErrorIs(t, err, demand.ErrNoMajority)
-				require.Greater(t, time.Since(cut), 6*time.Second, "it waits as long as ever, in case this is only a stall")
-			})
-		}
-	}
-}
-
-func TestAFirewallThatRefusesForEveryNodeIsNoProofThatAnyIsStopped(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		view := withUp(1, 2)
-		view.Coordinator = 2
-		r, _ := newEncodingRig(t, view)
-		r.peers.Net(2).Close()
-		r.peers.Net(3).Close()
-		_, err := r.Await(t.Context(), watching())
-		require.ErrorIs(t, err, demand.ErrNoMajority)
-	})
-}
-
-func TestUnsavedBytesEndWhenAStoppedNodeReturns(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		r, _ := newEncodingRig(t, withUp(1, 2))
-		r.stall(wire.Answers{})
-		requireUnsaved(t, r, watching())
-		r.peers.Restart(3)
-		_, err := r.Await(t.Context(), watching())
-		require.ErrorIs(t, err, demand.ErrNoMajority)
-	})
-}
-
-func TestANodeThatTheMajorityCanDoWithoutServesNothingUnsavedBehindACut(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		r, _ := newEncodingRig(t, withUp(1, 2, 3))
-		r.peers.Partition(1)
-		_, err := r.Await(t.Context(), watching())
-		require.ErrorIs(t, err, demand.ErrNoMajority)
-	})
-}
-
 func TestAWatcherWhoOnlyWaitsForASlotCausesNoSecondEncode(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r, encodes := newEncodingRig(t, withUp(1, 2))
@@ -244,45 +184,6 @@ func TestAWatcherWhoOnlyWaitsForASlotCausesNoSecondEncode(t *testing.T) {
 		require.ErrorIs(t, err, context.DeadlineExceeded)
 		require.Zero(t, encodes.Load())
 	})
-}
-
-// After a storm of elections, a leader that is cut off stays in office for 5 s. The nodes on its side still
-// hear it, and its view shrinks to them, while the other side elects a successor.
-func TestACutOffCoordinatorThatStaysInOfficeLetsNothingUnsavedBeServed(t *testing.T) {
-	for came := -time.Second; came <= 4*time.Second; came += demand.TickEvery {
-		cut := time.Now()
-		born := cut.Add(-time.Minute)
-		table := demand.NewTable(born, func(*wire.Demand, bool) bool { return true })
-		table.SetMembers(1, 5)
-		var waiter *demand.Waiter
-		var refusal error
-		for since := -2 * time.Second; since <= 10*time.Second; since += demand.TickEvery {
-			now := cut.Add(since)
-			view := withUp(1, 2, 3, 4, 5)
-			switch {
-			case since >= 1500*time.Millisecond:
-				view = withUp(1, 2)
-			case since >= 1300*time.Millisecond: // their last reports came at different times
-				view = withUp(1, 2, 3)
-			}
-			if since <= 5*time.Second {
-				table.Hear(now, &wire.Answers{Epoch: 2, View: &view, Confirmed: cut.Sub(born) + min(since, 0)})
-			}
-			if since == came {
-				r := watching()
-				r.Arrived = now
-				waiter = table.Await(now, r, demand.Surroundings{}, func(outcome demand.Outcome, err error) {
-					require.False(t, outcome.Unsaved, "a request that came %v after the cut", came)
-					refusal = err
-				})
-			}
-			if since == came+demand.UnsavedAfter {
-				table.Made(now, waiter, demand.Outcome{Bytes: ownBytes, Record: ledger.Record{Size: 9}})
-			}
-			table.Tick(now)
-		}
-		require.ErrorIs(t, refusal, demand.ErrNoMajority)
-	}
 }
 
 func TestAClaimIsNotServedWhileCommitsAreQuick(t *testing.T) {

@@ -22,8 +22,16 @@ func (c *Client) View() wire.View {
 
 // SlotsAreShort reports whether new viewers get short ladders, or none.
 func (c *Client) SlotsAreShort() bool {
-	view := c.View()
-	return view.Full || view.BitrateCap != nil
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.tables.UnservedFor(time.Now()) < RefuseAfter && c.tables.slotsAreShort()
+}
+
+// WaitsForSlot reports whether a viewer who may be playing waits for a segment whose job the coordinator has queued,
+// while slots are short.
+func (c *Client) WaitsForSlot(key media.Key) (waits bool) {
+	c.locked(func(now time.Time) { waits = c.tables.Of(key.Title).waitsForSlot(now, key) })
+	return waits
 }
 
 // UpNodes lists the nodes that are up, or none while this node is out of touch.
@@ -33,7 +41,7 @@ func (c *Client) UpNodes() member.Set { return c.View().Up }
 // This node itself is up only while the coordinator hears it.
 func (c *Client) Up(id member.ID) bool {
 	if id == c.Net.Self() {
-		return c.View().Up.Has(id)
+		return c.UnservedFor() < RefuseAfter && c.view.Load().Up.Has(id)
 	}
 	view := c.view.Load()
 	return view.Epoch == 0 || view.Up.Has(id)
@@ -43,7 +51,14 @@ func (c *Client) Up(id member.ID) bool {
 func (c *Client) UnconfirmedFor() time.Duration {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.table.UnconfirmedFor(time.Now())
+	return c.tables.UnconfirmedFor(time.Now())
+}
+
+// UnservedFor is the time since this node last knew that cold starts are served.
+func (c *Client) UnservedFor() time.Duration {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.tables.UnservedFor(time.Now())
 }
 
 // Room is what was last heard of the cluster's disks.

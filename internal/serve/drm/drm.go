@@ -23,13 +23,18 @@ const (
 	Audio Class = "audio"
 	SD    Class = "sd"
 	HD    Class = "hd"
+	// UHD is the one class that a set may lack. Its rungs then have the key of HD.
+	UHD Class = "uhd"
 )
 
 // Classes lists them all.
-var Classes = []Class{Audio, SD, HD}
+var Classes = []Class{Audio, SD, HD, UHD}
 
-// MaxSDHeight is that of the largest picture that counts as SD.
-const MaxSDHeight = 576
+// The largest pictures that count as SD and as HD.
+const (
+	MaxSDHeight = 576
+	MaxHDPixels = 1920 * 1080
+)
 
 // Protection is how a title is encrypted.
 type Protection struct {
@@ -40,7 +45,7 @@ type Protection struct {
 	Login string `cbor:"3,keyasint,omitempty"`
 }
 
-// Set has a key for each class, in one scheme.
+// Set has a key for each of its classes, in one scheme.
 type Set struct {
 	Scheme cenc.Scheme    `cbor:"1,keyasint"`
 	Keys   map[Class]*Key `cbor:"2,keyasint"`
@@ -56,17 +61,23 @@ type Key struct {
 	Signals []Signal `cbor:"2,keyasint"`
 }
 
-// NewSet takes a key for each class.
+// NewSet takes a key for each class, with or without UHD.
 func NewSet(scheme cenc.Scheme, keys map[Class]*Key) *Set {
-	hash := sha256.New()
-	for _, class := range Classes {
+	set, hash := &Set{Scheme: scheme, Keys: keys}, sha256.New()
+	for _, class := range set.Classes() {
 		key := keys[class]
 		fmt.Fprintf(hash, "%s %x %x\n", key.Content.ID, key.Content.Secret.Derive("tag"), key.Content.IV)
 		for _, s := range key.Signals {
 			fmt.Fprintf(hash, "%s %x %q %q\n", s.System, s.PSSH, s.HLS, s.DASH)
 		}
 	}
-	return &Set{Scheme: scheme, Keys: keys, Tag: newTag(scheme, hash.Sum(nil))}
+	set.Tag = newTag(scheme, hash.Sum(nil))
+	return set
+}
+
+// Classes lists those for which the set has a key, in the order of all classes.
+func (s *Set) Classes() []Class {
+	return slices.DeleteFunc(slices.Clone(Classes), func(class Class) bool { return s.Keys[class] == nil })
 }
 
 func newTag(scheme cenc.Scheme, hash []byte) string {
@@ -96,7 +107,9 @@ func (s *Set) KeyOf(r media.Rendition, v media.Variant) *Key {
 		return s.Keys[Audio]
 	case r.Height() <= MaxSDHeight:
 		return s.Keys[SD]
-	case r == media.RSource: // the master's own video, whatever its size
+	case s.Keys[UHD] != nil && r.Height() > media.R1080.Height() && v.Width*v.Height > MaxHDPixels:
+		return s.Keys[UHD]
+	case r == media.RSource: // the master's own video is never SD
 	case s.BySize && media.Lines(v.Width, v.Height) <= MaxSDHeight:
 		return s.Keys[SD]
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
+	"github.com/wick-cluster/wick/internal/encode/cenc"
 	"github.com/wick-cluster/wick/internal/media"
 	"github.com/wick-cluster/wick/internal/serve/offer"
 	"github.com/wick-cluster/wick/internal/serve/offer/offertest"
@@ -35,7 +36,7 @@ func TestMediaPlaylistText(t *testing.T) {
 #EXTINF:1.500000,
 2.m4s
 #EXT-X-ENDLIST
-`, string(TimelineOf(&plan, media.R720).Playlist()))
+`, string(TimelineOf(&plan, media.R720).AppendPlaylist(nil, "", "")))
 }
 
 // muxed describes a title of the first release, whose sound is in its picture's segments.
@@ -74,6 +75,25 @@ func TestMasterTextOfAWholeTitle(t *testing.T) {
 		want, err := os.ReadFile("testdata/" + file)
 		require.NoError(t, err)
 		require.Equal(t, string(want), master(t, offertest.Whole(), encoder, 0))
+	}
+}
+
+func TestAProtectedTitleClaimsNothingOfHDCP(t *testing.T) {
+	o, err := offer.Of(&media.Title{Plan: *offertest.Whole()}, byChannels, 0)
+	require.NoError(t, err)
+	o.Scheme = cenc.CBCS
+	require.Contains(t, string(Master(o)), "HDCP", "as caches have it of an earlier recipe")
+
+	o.Exact = true
+	require.NotContains(t, string(Master(o)), "HDCP")
+
+	o.Exact, o.Ticket = false, "t"
+	for browser, want := range map[bool]string{false: "720200 720400", true: "720400 720400"} {
+		o.ForBrowser = browser
+		text := string(Master(o))
+		require.NotContains(t, text, "HDCP")
+		peaks := regexp.MustCompile(`:BANDWIDTH=(\d+).*x360,`).FindAllStringSubmatch(text, -1)
+		require.Equal(t, want, peaks[0][1]+" "+peaks[1][1])
 	}
 }
 
@@ -120,8 +140,8 @@ func TestUsersTextStaysText(t *testing.T) {
 
 func TestSubtitlesPlaylistListsText(t *testing.T) {
 	plan := offertest.Whole()
-	text := strings.NewReplacer("#EXT-X-MAP:URI=\"init.mp4\"\n", "", ".m4s", ".vtt").Replace(string(TimelineOf(plan, media.R720).Playlist()))
-	require.Equal(t, text, string(TimelineOf(plan, media.Subtitles.Track(0)).Playlist()))
+	text := strings.NewReplacer("#EXT-X-MAP:URI=\"init.mp4\"\n", "", ".m4s", ".vtt").Replace(string(TimelineOf(plan, media.R720).AppendPlaylist(nil, "", "")))
+	require.Equal(t, text, string(TimelineOf(plan, media.Subtitles.Track(0)).AppendPlaylist(nil, "", "")))
 }
 
 func TestPlaylistListsExactlyThePlan(t *testing.T) {
@@ -134,7 +154,7 @@ func TestPlaylistListsExactlyThePlan(t *testing.T) {
 		}
 		var target, total float64
 		var listed uint32
-		for line := range strings.Lines(string(TimelineOf(&plan, media.R720).Playlist())) {
+		for line := range strings.Lines(string(TimelineOf(&plan, media.R720).AppendPlaylist(nil, "", ""))) {
 			switch tag, value, _ := strings.Cut(strings.TrimRight(line, ",\n"), ":"); {
 			case tag == "#EXT-X-TARGETDURATION":
 				target, _ = strconv.ParseFloat(value, 64)
@@ -201,6 +221,6 @@ func FuzzEachFileHasOnePath(f *testing.F) {
 func BenchmarkPlaylist(b *testing.B) {
 	plan := media.StandInPlan(90*time.Minute, media.StandIn{})
 	for b.Loop() {
-		TimelineOf(&plan, media.R720).Playlist()
+		TimelineOf(&plan, media.R720).AppendPlaylist(nil, "", "")
 	}
 }

@@ -35,9 +35,13 @@ type group struct {
 	tracks []offer.Track
 	// instead has the track that plays in the place of one of those, and under its attributes.
 	instead map[int]offer.Track
-	// preferred has its variants say that they need no HDCP. Only a licence can demand that, but hls.js ranks by it
-	// first. It would otherwise take surround for a step up, and drop its sound at each change of group.
-	preferred bool
+	// hls.js takes a variant with 5.1 for a step up, and drops its sound at each change of group. Either of these keeps
+	// it from that. See journal/sound-groups.md.
+	//
+	// needsNoHDCP has the group's variants say so, since hls.js ranks by that first.
+	needsNoHDCP bool
+	// leastPeak has them declare as much as those with 5.1, since hls.js then takes each pair for one variant.
+	leastPeak int
 }
 
 func (g group) plays(i int) offer.Track {
@@ -46,6 +50,9 @@ func (g group) plays(i int) offer.Track {
 	}
 	return g.tracks[i]
 }
+
+// aacSurround is the id of the group with 5.1 in the codec of stereo.
+const aacSurround = "surround"
 
 // soundGroups gives at least one group. HLS wants the same members in all, so a mix that has no surround
 // is in that group with its stereo, and a player that changes groups keeps its viewer's choice.
@@ -60,7 +67,7 @@ func soundGroups(o offer.Offer) []group {
 			stereo.tracks = append(stereo.tracks, t)
 			continue
 		}
-		id := "surround"
+		id := aacSurround
 		if t.Copied { // a player that lacks its codec leaves out the whole group
 			id = t.Codecs
 		}
@@ -69,7 +76,14 @@ func soundGroups(o offer.Offer) []group {
 		}
 		surrounds[id][len(stereo.tracks)-1] = t
 	}
-	stereo.preferred = len(surrounds) > 0
+	mayBeCached := !o.Exact && o.Ticket == "" // with an earlier release's claim
+	if o.Scheme == "" || mayBeCached {
+		stereo.needsNoHDCP = len(surrounds) > 0
+	} else if o.ForBrowser { // only its licence knows what a protected title needs
+		for _, t := range surrounds[aacSurround] {
+			stereo.leastPeak = max(stereo.leastPeak, t.Bandwidth)
+		}
+	}
 	groups := []group{stereo}
 	for _, id := range slices.Backward(slices.Sorted(maps.Keys(surrounds))) { // AAC first
 		groups = append(groups, group{id: id, tracks: stereo.tracks, instead: surrounds[id]})
@@ -79,7 +93,7 @@ func soundGroups(o offer.Offer) []group {
 
 func appendVariants(out []byte, o offer.Offer, sound group, way pathway) []byte {
 	// A variant declares the dearest sound that can play with it.
-	var peak, average int
+	peak, average := sound.leastPeak, 0
 	var codecs []string
 	for i := range sound.tracks {
 		t := sound.plays(i)
@@ -89,7 +103,7 @@ func appendVariants(out []byte, o offer.Offer, sound group, way pathway) []byte 
 		}
 	}
 	groups := ""
-	if sound.preferred {
+	if sound.needsNoHDCP {
 		groups += ",HDCP-LEVEL=NONE"
 	}
 	if len(sound.tracks) > 0 {
@@ -100,13 +114,22 @@ func appendVariants(out []byte, o offer.Offer, sound group, way pathway) []byte 
 	}
 
 	first := FirstListed(o)
-	for _, v := range slices.Concat(o.Video[first:first+1], o.Video[:first], o.Video[first+1:]) {
+	for _, v := range slices.Concat(way.rungs[first:first+1], way.rungs[:first], way.rungs[first+1:]) {
 		out = fmt.Appendf(out,
 			"#EXT-X-STREAM-INF:BANDWIDTH=%d,AVERAGE-BANDWIDTH=%d,CODECS=%q,RESOLUTION=%dx%d,FRAME-RATE=%.3f%s,CLOSED-CAPTIONS=NONE\n%s\n",
 			v.Bandwidth+peak, v.AverageBandwidth+average, strings.Join(append([]string{v.Codecs}, codecs...), ","),
-			v.Width, v.Height, v.FrameRate, groups+way.attribute, playlistOf(o, v)+way.query)
+			v.Width, v.Height, v.FrameRate, groups+preference(o, v)+way.attribute, playlistOf(o, v))
 	}
 	return out
+}
+
+// preference has players take the ladder with the fewest bits that they can play, and keep to it. Without a score hls.js
+// goes by its own list of codecs, and without a range Shaka changes ladders in mid-play. One ladder needs neither.
+func preference(o offer.Offer, v offer.Track) string {
+	if len(o.Ladders()) == 1 {
+		return ""
+	}
+	return fmt.Sprintf(",VIDEO-RANGE=SDR,SCORE=%d.%d", v.Rendition.Height(), v.Rendition.Form())
 }
 
 // FirstListed is the place of the rung that is listed first. Some players start on that, so it is usually 720p or
@@ -115,7 +138,7 @@ func FirstListed(o offer.Offer) (first int) {
 	if o.LowestFirst {
 		return 0
 	}
-	for i, v := range o.Video {
+	for i, v := range o.Ladders()[0] {
 		if v.Rendition.Tier() <= media.R720.Tier() {
 			first = i
 		}

@@ -138,6 +138,13 @@ func ParsePath(path string) (File, bool) {
 	return f, true
 }
 
+// MasterBeside puts the multivariant playlist in place of whatever follows the title's folder in a path.
+func MasterBeside(path string) string {
+	prefix, rest, _ := strings.Cut(path, Root)
+	id, _, _ := strings.Cut(rest, "/")
+	return prefix + Root + id + "/" + File{Kind: MasterPlaylist}.Name()
+}
+
 // Path is the inverse of ParsePath.
 func (f File) Path() string {
 	title := Root + string(f.Key.Title) + "/"

@@ -6,6 +6,7 @@
 package hls
 
 import (
+	"bytes"
 	"encoding/binary"
 	"fmt"
 	"slices"
@@ -47,40 +48,49 @@ func (t Timeline) plan() *media.Plan {
 // breakLines mark a break of no length, which tells a stitcher to insert its advertisements and to replace nothing.
 const breakLines = "#EXT-X-CUE-OUT:0\n#EXT-X-CUE-IN\n"
 
-// Playlist writes the media playlist that all viewers share.
-func (t Timeline) Playlist() []byte { return t.ViewersPlaylist("", "") }
-
-// ViewersPlaylist writes a media playlist whose files are in another folder, and whose segments have a query.
-func (t Timeline) ViewersPlaylist(folder, query string) []byte {
+// AppendPlaylist writes a media playlist. The one that all viewers share has no folder and no query. A viewer's own has
+// its files in another folder, and a query on each segment.
+func (t Timeline) AppendPlaylist(out []byte, folder, query string) []byte {
 	plan := t.plan()
 	last := plan.Segments() - 1
-	var frames uint32 // that the entry stands for
-	for index := range last + 1 {
-		frames = max(frames, plan.Segment(index).Count)
-	}
+	frames := longestSegment(plan) // that the entry stands for
 	longest := plan.Time(frames)
 	entry := entryFor(longest)
 
-	out := appendHead(make([]byte, 0, 256+int(last+1)*(len(entry)+len(folder)+len(query)+len("99999.m4s\n"))), longest)
+	out = appendHead(slices.Grow(out, 256+int(last+1)*(len(entry)+len(folder)+len(query)+len("99999.m4s\n"))), longest)
 	out = append(out, t.keyLines...)
 	if !t.text {
 		out = fmt.Appendf(out, "#EXT-X-MAP:URI=%q\n", folder+initName)
 	}
+	var lines []byte // of one segment. Nine times in ten, only its number's last digit differs from those before.
+	lastDigit := 0
 	for index := range last + 1 {
-		if plan.Segment(index).Count != frames {
-			frames = plan.Segment(index).Count
+		span := plan.Segment(index)
+		isAlike := span.Count == frames
+		if !isAlike {
+			frames = span.Count
 			entry = entryFor(plan.Time(frames))
 		}
-		if plan.HasCue(index) {
+		if !isAlike || index%10 == 0 {
+			lines = appendSegmentName(append(append(lines[:0], entry...), folder...), index, t.text)
+			lastDigit = bytes.LastIndexByte(lines, '.') - 1
+			lines = append(append(lines, query...), '\n')
+		}
+		if slices.Contains(plan.Cues, span.First) {
 			out = append(out, breakLines...)
 		}
-		out = append(out, entry...)
-		out = append(out, folder...)
-		out = appendSegmentName(out, index, t.text)
-		out = append(out, query...)
-		out = append(out, '\n')
+		out = append(out, lines...)
+		out[len(out)-len(lines)+lastDigit] = '0' + byte(index%10)
 	}
 	return append(out, "#EXT-X-ENDLIST\n"...)
+}
+
+// longestSegment is in frames.
+func longestSegment(plan *media.Plan) (frames uint32) {
+	for index := range plan.Segments() {
+		frames = max(frames, plan.Segment(index).Count)
+	}
+	return frames
 }
 
 // entryFor gives a duration to the microsecond, so that rounding adds up to 11 ms at most in a day of video.

@@ -3,6 +3,7 @@ package hls
 import (
 	"encoding/json"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/wick-cluster/wick/internal/serve/offer"
@@ -13,8 +14,8 @@ import (
 // With that, the playlist of a higher rung lists the segments of the rung that the parameter names.
 //
 // A clone has copies of the groups of subtitles, and hls.js shows none of those. So a playlist can list the
-// pathways of its caps itself, all with the same groups. That is only for players that know pathways: ffmpeg
-// would fetch every variant.
+// pathways of its caps itself, all with the same groups. A player that knows no pathways reads all of their lines,
+// and may take any. So each is true of the rung that it leads to, and that is a rung which the viewer is offered anyway.
 
 // TopParameter has a viewer's cap, in the URLs of its playlists.
 const TopParameter = "top"
@@ -25,6 +26,9 @@ const PathwayParameter = "_HLS_pathway"
 // ListedParameter is in the polls of a player whose playlist has listed its caps.
 const ListedParameter = "listed"
 
+// PreparedParameter is in the polls of a player whose H.264 is prepared, and so has other bitrates.
+const PreparedParameter = "prepared"
+
 // wholePathway is the name of the pathway of variants that name none.
 const wholePathway = "."
 
@@ -34,19 +38,42 @@ func steeringURL(o offer.Offer) string {
 	if len(o.Caps) > 0 {
 		poll += "&" + ListedParameter + "=1"
 	}
+	if o.Video[0].Rendition.IsPrepared() {
+		poll += "&" + PreparedParameter + "=1"
+	}
 	return poll
 }
 
-// pathway is what a variant's line and its URL gain in a playlist that lists caps.
-type pathway struct{ attribute, query string }
+// pathway is one list of variants.
+type pathway struct {
+	attribute string // what each of its lines gains
+	rungs     []offer.Track
+}
 
+// pathways gives the offer's ladders, and then the same under each cap that is to be listed.
+//
+// hls.js keeps its place in the list when it changes pathways, so all are equally long: a rung above the cap gives
+// its place to the highest that is left. Players take equal lines for one, so each repeat declares a bit a second more.
 func pathways(o offer.Offer) []pathway {
 	if len(o.Caps) == 0 {
-		return []pathway{{}}
+		return []pathway{{rungs: o.Video}}
 	}
-	all := []pathway{{attribute: fmt.Sprintf(",PATHWAY-ID=%q", wholePathway)}} // Shaka assumes no default
+	all := []pathway{{fmt.Sprintf(",PATHWAY-ID=%q", wholePathway), o.Video}} // Shaka assumes no default
+	repeats := 0
 	for _, top := range o.Caps {
-		all = append(all, pathway{fmt.Sprintf(",PATHWAY-ID=%q", top), "&" + TopParameter + "=" + top.String()})
+		rungs, highest := slices.Clone(o.Video), o.Video[0]
+		for i, rung := range rungs {
+			switch {
+			case rung.Copied: // it takes no encode, so no cap applies
+			case i == 0, rung.Rendition.Form() != highest.Rendition.Form(), rung.Rendition.Height() <= top.Height():
+				highest = rung
+			default:
+				repeats++
+				rungs[i] = highest
+				rungs[i].Bandwidth += repeats
+			}
+		}
+		all = append(all, pathway{fmt.Sprintf(",PATHWAY-ID=%q", top), rungs})
 	}
 	return all
 }

@@ -1,7 +1,9 @@
 package hls
 
 import (
+	"cmp"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -71,8 +73,8 @@ func appendStills(out []byte, o offer.Offer) []byte {
 		return out
 	}
 	if !rung.Copied {
-		out = fmt.Appendf(out, "#EXT-X-I-FRAME-STREAM-INF:BANDWIDTH=%d,CODECS=%q,RESOLUTION=%dx%d,URI=%q\n",
-			stills.IFrameBandwidth(rung.Variant), rung.Codecs, rung.Width, rung.Height, StillURL(rung, IFramePlaylist, 0))
+		out = fmt.Appendf(out, "#EXT-X-I-FRAME-STREAM-INF:BANDWIDTH=%d,CODECS=%q,RESOLUTION=%dx%d%s,URI=%q\n",
+			stills.IFrameBandwidth(rung.Variant), rung.Codecs, rung.Width, rung.Height, preference(o, *rung), StillURL(rung, IFramePlaylist, 0))
 	}
 	tiles := stills.TilesOf(o.Plan, rung.Variant)
 	return fmt.Appendf(out, "#EXT-X-IMAGE-STREAM-INF:BANDWIDTH=%d,CODECS=\"jpeg\",RESOLUTION=%dx%d,URI=%q\n",
@@ -81,20 +83,27 @@ func appendStills(out []byte, o offer.Offer) []byte {
 
 // Sheets writes the playlist of a title's sheets of thumbnails.
 func Sheets(t stills.Tiles) []byte {
-	out := append(appendHead(nil, t.SheetTime(0)), "#EXT-X-IMAGES-ONLY\n"...)
-	for sheet := range t.Sheets() {
+	entries := t.Entries()
+	longest := slices.MaxFunc(entries, func(a, b stills.Entry) int { return cmp.Compare(a.Length, b.Length) })
+	out := append(appendHead(nil, longest.Length), "#EXT-X-IMAGES-ONLY\n"...)
+	for _, e := range entries {
+		if e.AfterBreak {
+			out = append(out, breakLines...)
+		}
 		out = fmt.Appendf(out, "%s#EXT-X-TILES:RESOLUTION=%dx%d,LAYOUT=%dx%d,DURATION=%.3f\n%s\n",
-			entryFor(t.SheetTime(sheet)), t.Size.X, t.Size.Y, stills.Columns, stills.Rows, t.Interval.Seconds(), stillName(Sheet, sheet))
+			entryFor(e.Length), t.Size.X, t.Size.Y, stills.Columns, stills.Rows, t.Interval.Seconds(), stillName(Sheet, e.Sheet))
 	}
 	return append(out, "#EXT-X-ENDLIST\n"...)
 }
 
-// IFrames writes the playlist of a rung's I-frames. Its key is nil unless they are encrypted.
-func IFrames(title *media.Plan, key *drm.Key) []byte {
-	plan := stills.IFramePlan(title)
-	out := appendHead(nil, plan.Time(plan.Segment(0).Count))
+// IFrames writes the playlist of a stills.IFramePlan. Its key is nil unless they are encrypted.
+func IFrames(plan *media.Plan, key *drm.Key) []byte {
+	out := appendHead(nil, plan.Time(longestSegment(plan)))
 	out = fmt.Appendf(out, "#EXT-X-I-FRAMES-ONLY\n%s#EXT-X-MAP:URI=%q\n", key.HLS("EXT-X-KEY"), initName)
 	for index := range plan.Segments() {
+		if plan.HasCue(index) {
+			out = append(out, breakLines...)
+		}
 		out = fmt.Appendf(out, "%s%s\n", entryFor(plan.Time(plan.Segment(index).Count)), stillName(IFrame, index))
 	}
 	return append(out, "#EXT-X-ENDLIST\n"...)

@@ -31,13 +31,18 @@ type Track struct {
 }
 
 // Offer is a title's tracks by kind. Exactly one track of sound is the default, if there is any
-// sound, and at most one of subtitles.
+// sound, and at most one of subtitles. The video may be several Ladders, each from its lowest rung up.
 type Offer struct {
 	Plan                    *media.Plan
 	Video, Sound, Subtitles []Track
 	Edition                 media.Edition
 	Scheme                  cenc.Scheme // empty unless the title is protected
 	Stills                  *Track      // the rung whose thumbnails and I-frames are listed, if any are
+	// Exact has a manifest give each track's own times, Dolby's channels by their layout, and the sizes of video sets. It
+	// also has a protected title's playlist claim nothing of HDCP. A title of an earlier recipe keeps its text.
+	Exact bool
+	// ForBrowser says that the player may be hls.js.
+	ForBrowser bool
 	// Ticket, if set, makes the playlists one viewer's own.
 	Ticket string
 	// Steered has that viewer's player poll for its cap. DASH leaves that out, since dash.js fails on a relative URL for it.
@@ -46,6 +51,9 @@ type Offer struct {
 	Caps []media.Rendition
 	// LowestFirst asks that viewer's player to begin with the lowest rung.
 	LowestFirst bool
+
+	// replaced is the StillsRung of the quick ladder, if a prepared one has taken its place.
+	replaced *Track
 }
 
 // TicketParameter has a viewer's ticket in the query of a URL. Caches ignore queries, so viewers still share segments.
@@ -73,30 +81,21 @@ var languageTag = regexp.MustCompile(`^[A-Za-z]{1,8}(-[A-Za-z0-9]{1,8})*$`)
 func FolderOf(id media.TitleID) string { return "../" + url.PathEscape(string(id)) + "/" }
 
 // Of lists a revision's tracks with the video that media.Plan.Offered gives for some tiers.
-func Of(title *media.Title, encoder Encoder, tiers int) (o Offer, err error) {
+func Of(title *media.Title, encoder Encoder, tiers int) (o Offer, _ error) {
 	plan := title.Plan.Whole()
 	o.Plan = plan
 	lists := [...]*[]Track{media.Video: &o.Video, media.Audio: &o.Sound, media.Subtitles: &o.Subtitles}
 	for _, listed := range slices.Concat(plan.Offered(tiers), plan.Tracks()[len(plan.Rungs()):]) {
-		t, kind := Track{Track: listed}, listed.Rendition.Kind()
-		if kind != media.Subtitles {
-			t.Variant, err = encoder.Variant(plan.OfFile(t.File), t.Rendition)
-			if err != nil {
-				return o, fmt.Errorf("describe %s: %w", t.Rendition, err)
-			}
+		t, err := describe(title, encoder, listed)
+		if err != nil {
+			return o, err
 		}
-		if plan.Named {
-			t.Folder = FolderOf(title.NameOf(&listed))
-		}
-		t.Timescale, t.FrameRate = cmp.Or(t.Timescale, plan.Timescale), cmp.Or(t.FrameRate, plan.FrameRate())
-		if !languageTag.MatchString(t.Language) {
-			t.Language = ""
-		}
+		kind := listed.Rendition.Kind()
 		*lists[kind] = append(*lists[kind], t)
 	}
 	name(o.Sound, "Sound")
 	name(o.Subtitles, "Subtitles")
-	o.Edition = o.Video[0].Edition
+	o.Edition, o.Exact = o.Video[0].Edition, o.Video[0].ExactPlaylists
 	if o.Edition != media.OneGroup {
 		for _, tracks := range [][]Track{o.Sound, o.Subtitles} {
 			for i := range tracks {
@@ -111,13 +110,43 @@ func Of(title *media.Title, encoder Encoder, tiers int) (o Offer, err error) {
 	return o, nil
 }
 
+func describe(title *media.Title, encoder Encoder, listed media.Track) (t Track, err error) {
+	plan := title.Plan.Whole()
+	t.Track = listed
+	if listed.Rendition.Kind() != media.Subtitles {
+		t.Variant, err = encoder.Variant(plan.OfFile(t.File), t.Rendition)
+		if err != nil {
+			return t, fmt.Errorf("describe %s: %w", t.Rendition, err)
+		}
+	}
+	if plan.Named {
+		t.Folder = FolderOf(title.NameOf(&listed))
+	}
+	t.Timescale, t.FrameRate = cmp.Or(t.Timescale, plan.Timescale), cmp.Or(t.FrameRate, plan.FrameRate())
+	if !languageTag.MatchString(t.Language) {
+		t.Language = ""
+	}
+	return t, nil
+}
+
+// all lists every track, for a change to each.
+func (o *Offer) all() (all []*Track) {
+	for _, tracks := range [][]Track{o.Video, o.Sound, o.Subtitles} {
+		for i := range tracks {
+			all = append(all, &tracks[i])
+		}
+	}
+	if o.replaced != nil {
+		all = append(all, o.replaced)
+	}
+	return all
+}
+
 // MoveTo has every track's URL name a folder. ffmpeg resolves a manifest's URLs against the one that it was
 // given, and not the one to which that redirects, so only these lead it to another revision.
 func (o *Offer) MoveTo(folder string) {
-	for _, tracks := range [][]Track{o.Video, o.Sound, o.Subtitles} {
-		for i := range tracks {
-			tracks[i].Folder = cmp.Or(tracks[i].Folder, folder)
-		}
+	for _, t := range o.all() {
+		t.Folder = cmp.Or(t.Folder, folder)
 	}
 }
 

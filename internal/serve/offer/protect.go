@@ -14,16 +14,13 @@ import (
 // Protect leads players to the tracks as a set of keys encrypts them. The offer is that of the given revision.
 func (o *Offer) Protect(revision media.TitleID, keys *drm.Set) {
 	o.Scheme = keys.Scheme
-	for _, tracks := range [][]Track{o.Video, o.Sound, o.Subtitles} {
-		for i := range tracks {
-			t := &tracks[i]
-			t.Folder = Tagged(cmp.Or(t.Folder, FolderOf(revision)), keys)
-			t.Key = keys.KeyOf(t.Rendition, t.Variant)
-			if t.Key != nil {
-				extra := t.overhead(keys.Scheme)
-				t.Bandwidth += extra
-				t.AverageBandwidth += extra
-			}
+	for _, t := range o.all() {
+		t.Folder = Tagged(cmp.Or(t.Folder, FolderOf(revision)), keys)
+		t.Key = keys.KeyOf(t.Rendition, t.Variant)
+		if t.Key != nil {
+			extra := t.overhead(keys.Scheme)
+			t.Bandwidth += extra
+			t.AverageBandwidth += extra
 		}
 	}
 }

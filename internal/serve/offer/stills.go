@@ -3,8 +3,11 @@ package offer
 import "slices"
 
 // StillsRung is the rung from which thumbnails and I-frames are made: the lowest that wick encodes itself, if there
-// is one.
+// is one. It is always a quick one.
 func (o *Offer) StillsRung() *Track {
+	if o.replaced != nil {
+		return o.replaced
+	}
 	return &o.Video[max(0, slices.IndexFunc(o.Video, func(t Track) bool { return !t.Copied }))]
 }
 

@@ -7,6 +7,8 @@ import (
 	"net/url"
 	"slices"
 	"strings"
+
+	"github.com/wick-cluster/wick/internal/serve/signing"
 )
 
 // Access says who may fetch media by unsigned URLs. The zero value lets nobody.
@@ -29,7 +31,7 @@ var (
 	whichSite  = []string{"Origin"}
 	granted    = []string{"true"}
 	whoIsAsker = []string{"Origin, Referer, Sec-Fetch-Site"}
-	exposed    = []string{"CMSD-Dynamic, Content-Range, ETag, Link, Retry-After, Server-Timing, X-Wick-Revision, X-Wick-Saved, X-Wick-Start, X-Wick-Ticket"}
+	exposed    = []string{"CMSD-Dynamic, Content-Range, ETag, Link, Retry-After, Server-Timing, X-Wick-Revision, X-Wick-Saved, X-Wick-Start, X-Wick-Ticket, X-Wick-Unsaved"}
 )
 
 // shareWith lets a player on a page of this origin read the reply.
@@ -54,6 +56,34 @@ func (a Access) shareWithAll(h http.Header, r *http.Request) {
 		shareWithSite(h, site)
 	} else {
 		shareWith(h, anySite)
+	}
+}
+
+// accessHeaders are all that a judgement may set.
+var accessHeaders = []string{
+	"Access-Control-Allow-Origin", "Access-Control-Expose-Headers", "Timing-Allow-Origin", "Access-Control-Allow-Credentials",
+	"Cross-Origin-Resource-Policy", "Vary",
+}
+
+// judgeAccess holds the request to the present rule, which an operator may have changed while it waited.
+func (x *exchange) judgeAccess() {
+	rule, h := x.cfg.Access(), x.w.Header()
+	if rule == x.judgedBy {
+		return
+	}
+	if x.judgedBy != nil {
+		if strings.HasSuffix(h.Get("Vary"), "Accept-Encoding") {
+			defer varyByEncoding(h)
+		}
+		for _, name := range accessHeaders {
+			delete(h, name)
+		}
+	}
+	x.judgedBy, x.denied = rule, nil
+	if strings.HasPrefix(x.r.URL.Path, signing.Root) {
+		rule.shareWithAll(h, x.r) // access rests on the URL alone, never on cookies
+	} else {
+		x.denied = rule.check(h, x.r, x.cfg.Limits)
 	}
 }
 
@@ -90,14 +120,18 @@ func (a Access) check(h http.Header, r *http.Request, limits Limits) error {
 	return nil
 }
 
-// proxyHeaders are added by proxies and CDNs, as are all that begin with X-Forwarded-.
 var proxyHeaders = []string{"Forwarded", "Via", "Cdn-Loop", "X-Real-Ip", "X-Client-Ip", "True-Client-Ip", "Cf-Connecting-Ip"}
+
+// isProxyHeader reports whether proxies and CDNs add the header of this canonical name.
+func isProxyHeader(name string) bool {
+	return strings.HasPrefix(name, "X-Forwarded-") || slices.Contains(proxyHeaders, name)
+}
 
 // cameByProxy reports whether anything suggests that a proxy has passed the request on. A local program that
 // shares a trusted proxy's address can't be told from it, and so counts too.
 func cameByProxy(r *http.Request, limits Limits) bool {
 	for name := range r.Header {
-		if strings.HasPrefix(name, "X-Forwarded-") || slices.Contains(proxyHeaders, name) {
+		if isProxyHeader(name) {
 			return true
 		}
 	}

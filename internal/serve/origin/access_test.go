@@ -1,6 +1,7 @@
 package origin
 
 import (
+	"context"
 	"net/http"
 	"net/netip"
 	"testing"
@@ -11,7 +12,7 @@ import (
 
 func TestUnsignedMediaOnLoopback(t *testing.T) {
 	const own, allowed = "127.0.0.1:8400", "http://dev.example:3000"
-	w := newWorld(t, func(c *Config) { c.Access = Access{Local: true, Origins: []string{allowed}} })
+	w := newWorld(t, func(c *Config) { c.Access = Access{Local: true, Origins: []string{allowed}}.always() })
 	for name, c := range map[string]struct {
 		host     string
 		header   []string
@@ -64,7 +65,9 @@ func TestAProxyThatAddsNoHeaderIsNotLocal(t *testing.T) {
 		"it speaks HTTP/1.0":      {nil, 0},
 		"the node was told of it": {[]netip.Prefix{netip.MustParsePrefix("127.0.0.1/32")}, 1},
 	} {
-		w := newWorld(t, func(cfg *Config) { cfg.Access, cfg.Limits.TrustedProxies = Access{Local: true}, c.trusted })
+		w := newWorld(t, func(cfg *Config) {
+			cfg.Access, cfg.Limits.TrustedProxies = Access{Local: true}.always(), func() []netip.Prefix { return c.trusted }
+		})
 		for path, status := range map[string]int{master: http.StatusForbidden, w.ring.Sign("film", time.Now().Add(time.Hour)): http.StatusOK} {
 			r := request(http.MethodGet, path)
 			r.Host, r.RemoteAddr, r.ProtoMinor = "127.0.0.1:8400", "127.0.0.1:50000", c.minor
@@ -90,7 +93,7 @@ func TestANamedSiteMaySendCredentials(t *testing.T) {
 	const site = "https://watch.example"
 	for _, access := range []Access{{Local: true}, {Public: true}, {}} {
 		access.Origins = []string{site}
-		w := newWorld(t, func(c *Config) { c.Access = access })
+		w := newWorld(t, func(c *Config) { c.Access = access.always() })
 		for _, path := range []string{master, w.ring.Sign("film", time.Now().Add(time.Hour))} {
 			ask := func(method, origin string) http.Header {
 				r := request(method, path, "Origin", origin)
@@ -106,5 +109,22 @@ func TestANamedSiteMaySendCredentials(t *testing.T) {
 			}
 			require.Regexp(t, "Authorization.*Content-Type", ask(http.MethodOptions, site).Get("Access-Control-Allow-Headers"))
 		}
+	}
+}
+
+func (a Access) always() func() *Access { return func() *Access { return &a } }
+
+func TestARequestIsJudgedByTheAccessThatHoldsAfterItsWait(t *testing.T) {
+	open, closed := &Access{Public: true}, &Access{}
+	for want, rules := range map[int][2]*Access{http.StatusForbidden: {open, closed}, http.StatusOK: {closed, open}} {
+		rule := rules[0]
+		w := newWorld(t, func(c *Config) {
+			c.Access = func() *Access { return rule }
+			c.AwaitReadLease = func(context.Context, time.Time) error {
+				rule = rules[1]
+				return nil
+			}
+		})
+		require.Equal(t, want, w.do(request(http.MethodGet, master)).Code)
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/wick-cluster/wick/internal/serve/accesslog"
 	"github.com/wick-cluster/wick/internal/serve/hls"
 	"github.com/wick-cluster/wick/internal/serve/offer"
+	"github.com/wick-cluster/wick/internal/serve/signing"
 	"github.com/wick-cluster/wick/internal/serve/ticket"
 )
 
@@ -49,13 +50,14 @@ func (x *exchange) logRequest() {
 	e.Late = x.isLate(took)
 	e.Method, e.Path = accesslog.Clip(x.r.Method), accesslog.Clip(x.unsignedPath())
 	e.Viewer, e.Session = x.viewerName(), accesslog.Clip(readSession(x.r))
+	e.Subject = string(x.subject())
 	if address := x.cfg.Limits.viewer(x.r); address.IsValid() {
 		e.Address = address.String()
 	}
 	if x.file.IsEntrance() {
 		e.Agent = accesslog.Clip(x.r.UserAgent())
 	}
-	if length := reply["Content-Length"]; len(length) > 0 {
+	if length := reply["Content-Length"]; len(length) > 0 && x.r.Method != http.MethodHead {
 		e.Bytes, _ = strconv.Atoi(length[0]) // this node wrote it
 	}
 	e.Unsaved = len(reply[savedHeader]) > 0
@@ -77,6 +79,9 @@ func (x *exchange) isLate(took time.Duration) bool {
 func (x *exchange) unsignedPath() string {
 	path := x.r.URL.Path
 	path = path[max(0, strings.Index(path, hls.Root)):]
+	if x.title != nil && x.edge.wantsApproval {
+		return path[:strings.LastIndexByte(path, '/')+1] + approvalName
+	}
 	if x.title != nil {
 		return path
 	}
@@ -84,6 +89,15 @@ func (x *exchange) unsignedPath() string {
 		return ""
 	}
 	return path
+}
+
+// subject also names the account of a URL that has expired or was revoked.
+func (x *exchange) subject() signing.Subject {
+	if x.title != nil {
+		return x.terms.Subject
+	}
+	verifier, _ := x.cfg.Keys() // without keys, no URL is known to be an account's
+	return verifier.SubjectOf(x.r.URL.Path)
 }
 
 // viewerName also names a viewer who was refused before its ticket could be checked.

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wick-cluster/wick/internal/serve/accesslog"
+	"github.com/wick-cluster/wick/internal/serve/signing"
 	"github.com/wick-cluster/wick/internal/serve/ticket"
 )
 
@@ -43,6 +44,17 @@ func TestTheAccessLogHasEachRequestsViewerTimingsAndRefusal(t *testing.T) {
 	})
 }
 
+func TestTheAccessLogCountsNoBodyThatWasNotSent(t *testing.T) {
+	inWorld(t, func(t *testing.T, w *world) {
+		logged := w.keepLog(t)
+		whole := w.get(third)
+		w.do(request(http.MethodHead, third))
+		w.get(third, "If-None-Match", whole.Header().Get("ETag"))
+		entries := logged().Entries()
+		require.Equal(t, []int{whole.Body.Len(), 0, 0}, []int{entries[0].Bytes, entries[1].Bytes, entries[2].Bytes})
+	})
+}
+
 func TestTheAccessLogHoldsNoSecret(t *testing.T) {
 	inWorld(t, func(t *testing.T, w *world) {
 		logged := w.keepLog(t)
@@ -68,5 +80,19 @@ func FuzzReadSession(f *testing.F) {
 	f.Add(`cid="a\",b",sid="c\xff"`)
 	f.Fuzz(func(t *testing.T, pairs string) {
 		require.True(t, utf8.ValidString(readSession(request(http.MethodGet, third, "Cmcd-Session", pairs))))
+	})
+}
+
+func TestTheAccessLogNamesTheSubjectOfASoundSignature(t *testing.T) {
+	inWorld(t, func(t *testing.T, w *world) {
+		logged := w.keepLog(t)
+		master := w.under(signing.Terms{Subject: "ann", Signed: 1}) + "film/master.m3u8"
+		require.Equal(t, http.StatusOK, w.get(master).Code)
+		require.Equal(t, http.StatusForbidden, w.get(strings.Replace(master, "-at1-", "-at2-", 1)).Code)
+		time.Sleep(2 * time.Hour)
+		require.Equal(t, http.StatusForbidden, w.get(master).Code)
+
+		entries := logged().Entries()
+		require.Equal(t, []string{"ann", "", "ann"}, []string{entries[0].Subject, entries[1].Subject, entries[2].Subject})
 	})
 }

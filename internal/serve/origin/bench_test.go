@@ -10,7 +10,7 @@ import (
 
 func BenchmarkZipPlaylist(b *testing.B) {
 	w := newWorld(b)
-	text := hls.TimelineOf(&w.titles["film"].Plan, 0).Playlist()
+	text := hls.TimelineOf(&w.titles["film"].Plan, 0).AppendPlaylist(nil, "", "")
 	var zipped []byte
 	for b.Loop() {
 		zipped = w.playlists.zip(text)

@@ -2,6 +2,7 @@ package origin
 
 import (
 	"net/http"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -12,7 +13,7 @@ import (
 // maxHint bounds the deadline and the buffer that a player may state.
 const maxHint = 10 * time.Minute
 
-// readHint reads the Common Media Client Data (CTA-5004) that a player may send in headers or in
+// readHint reads the Common Media Client Data (CTA-5004, version 1 or 2) that a player may send in headers or in
 // the query. It is advice, so whatever is malformed is ignored.
 func readHint(r *http.Request) (hint demand.Hint) {
 	for _, header := range [...]string{"Cmcd-Request", "Cmcd-Status"} {
@@ -38,7 +39,7 @@ func readPairs(hint *demand.Hint, pairs string) {
 		case "dl":
 			hint.Deadline, hint.HasDeadline = readMillis(value)
 		case "bl":
-			hint.Buffer, _ = readMillis(value)
+			hint.Buffer = readBuffer(value)
 		}
 	}
 }
@@ -57,6 +58,23 @@ func cutPair(pairs string) (first, rest string) {
 		}
 	}
 	return pairs, ""
+}
+
+// readBuffer takes version 1's number, or version 2's list, as in (7700;v 8000;a). Playback stalls when the
+// shortest buffer of video or audio runs out.
+func readBuffer(value string) time.Duration {
+	list, _, _ := strings.Cut(strings.TrimPrefix(value, "("), ")")
+	var buffers []time.Duration
+	for item := range strings.FieldsSeq(list) {
+		number, object, _ := strings.Cut(item, ";")
+		if length, ok := readMillis(number); ok && slices.Contains([]string{"", "v", "a", "av"}, object) {
+			buffers = append(buffers, length)
+		}
+	}
+	if len(buffers) == 0 {
+		return 0
+	}
+	return slices.Min(buffers)
 }
 
 func readMillis(value string) (time.Duration, bool) {

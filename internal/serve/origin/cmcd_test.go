@@ -18,7 +18,11 @@ func TestHints(t *testing.T) {
 		`dl=0`:                                  {HasDeadline: true},
 		`dl=-5, bl=9223372036854775807`:         {HasDeadline: true, Buffer: maxHint},
 		`dl=soon,bl=,su=?0,sid=bare`:            {},
-		`cid="a\",su,b",bl=100`:                 {Buffer: 100 * time.Millisecond},
+		`bl=(7700),v=2,su`:                      {Startup: true, Buffer: 7700 * time.Millisecond},
+		`bl=(7700;v 100;c 6000;a),br=(3000;v 128;a)`: {Buffer: 6 * time.Second},
+		`bl=(0;v 6000;a)`:       {},
+		`bl=()`:                 {},
+		`cid="a\",su,b",bl=100`: {Buffer: 100 * time.Millisecond},
 	} {
 		require.Equal(t, want, readHint(request(http.MethodGet, "/", "CMCD-Request", pairs)), pairs)
 		require.Equal(t, want, readHint(request(http.MethodGet, "/?a=b&CMCD="+url.QueryEscape(pairs))), pairs)
@@ -34,6 +38,7 @@ func TestPlayersOnFFmpegsLibrariesAreKnownToSkip(t *testing.T) {
 func FuzzHintsAreClamped(f *testing.F) {
 	f.Add(`bl=2100,dl=99999999,sid="6e\"2f",su`)
 	f.Add(`sid="\`)
+	f.Add(`bl=(-1;v 99999999;a`)
 	f.Fuzz(func(t *testing.T, pairs string) {
 		var hint demand.Hint
 		readPairs(&hint, pairs)

@@ -46,7 +46,7 @@ func TestBodiesArriveWholeAndInOrder(t *testing.T) {
 			next := []content{rotten, heap{buffer.Of(b)}}
 			dropped, err := open(nil)
 			assert.NoError(t, err)
-			return body{payload: &payload{size: size, outbox: o, parcel: dropped, again: func(int64) (*parcel, error) {
+			return body{payload: &payload{size: size, release: o.close, parcel: dropped, again: func(int64) (*parcel, error) {
 				c := next[0]
 				next = next[1:]
 				return open(c)

@@ -104,7 +104,7 @@ func (c *handoverState) begin(r *http.Request) {
 	c.keepRequest()
 	c.midway = false
 	if isRepeatable(r) {
-		c.request, c.arrived = r, arrival(r)
+		c.request, c.arrived = r, arrival(r, 0)
 	}
 }
 

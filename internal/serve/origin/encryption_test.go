@@ -3,6 +3,7 @@ package origin
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"net/http"
 	"strconv"
 	"testing"
@@ -51,7 +52,7 @@ func (p *protectable) Read(context.Context, media.Key, ledger.Record, func()) (*
 	return buffer.Of(clearSegment), nil
 }
 
-// protect gives "film" a key for HD and another for the rest, and returns its folder under each scheme.
+// protect gives "film" a key for HD, one for UHD and one for the rest, and returns its folder under each scheme.
 func (p *protectable) protect(t *testing.T, secret byte, schemes ...cenc.Scheme) (folders []string) {
 	var protection drm.Protection
 	for _, scheme := range schemes {
@@ -59,7 +60,7 @@ func (p *protectable) protect(t *testing.T, secret byte, schemes ...cenc.Scheme)
 			content := cenc.Key{ID: cenc.KeyID{id}, Secret: cenc.Secret{id, secret}}
 			return &drm.Key{Content: content, Signals: []drm.Signal{drm.Widevine.Signal(scheme, content)}}
 		}
-		set := drm.NewSet(scheme, map[drm.Class]*drm.Key{drm.Audio: key(1), drm.SD: key(1), drm.HD: key(2)})
+		set := drm.NewSet(scheme, map[drm.Class]*drm.Key{drm.Audio: key(1), drm.SD: key(1), drm.HD: key(2), drm.UHD: key(3)})
 		protection.Sets, folders = append(protection.Sets, set), append(folders, "film~"+set.Tag)
 	}
 	wrapped, err := p.cfg.Vault.Wrap(&protection)
@@ -143,4 +144,20 @@ func TestATitleWhoseKeysCannotBeReadStaysClosed(t *testing.T) {
 		assert.Equal(t, http.StatusInternalServerError, reply.Code)
 		assert.Contains(t, reply.Body.String(), "wick catalog protect")
 	}
+}
+
+func TestEveryFormOfARungAbove1080pHasTheKeyOfUHD(t *testing.T) {
+	w := newProtectable(t)
+	w.titles["film"].Plan.Listed = []media.Track{{Rendition: media.R1080}, {Rendition: media.R2160}}
+	w.prepare(t, "h264,av1")
+	folder := "/titles/" + w.protect(t, 1, cenc.CBCS)[0] + "/"
+	for rung, id := range map[string]byte{"1080p": 2, "2160p": 3} {
+		for _, form := range []string{"", "-h264", "-av1"} {
+			playlist, init := w.get(folder+rung+form+"/index.m3u8"), w.get(folder+rung+form+"/init.mp4")
+			assert.Contains(t, playlist.Body.String(), fmt.Sprintf("KEYID=0x%02X", id), rung+form)
+			assert.True(t, bytes.Contains(init.Body.Bytes(), (&drm.Key{Content: cenc.Key{ID: cenc.KeyID{id}}}).PSSH()), rung+form)
+		}
+	}
+	assert.Contains(t, w.get("/titles/film/master.m3u8").Body.String(), "KEYID=0x03")
+	assert.Equal(t, "02 03 02 03", matches(`default_KID="(0[23])`, w.get("/titles/film/manifest.mpd").Body.String()), "a set for each codec and key")
 }

@@ -26,8 +26,10 @@ import (
 
 // world is the rest of the cluster, as an origin sees it. It has the titles "film" and "other".
 type world struct {
+	queuedUntil   time.Time // until when the coordinator says that a job waits for a slot
 	polled        wire.Cap
 	startsAreSlow bool
+	knowsStarts   bool // each request for an unsaved segment is known to be a start, though it does not say so
 	cap           wire.Cap
 	begun         []media.Key
 	visitors      []demand.Visitor
@@ -58,11 +60,13 @@ type world struct {
 	mu       sync.Mutex
 	titles   map[media.TitleID]*media.Title
 	records  map[media.Key]ledger.Record
+	pruned   ledger.Record // of every unsaved segment
 	seen     []demand.Hint
 	orders   int
 	rebuilds int
 
 	remembered int
+	ladders    fakeLadders
 }
 
 func newWorld(t testing.TB, adjust ...func(*Config)) *world {
@@ -79,8 +83,8 @@ func newWorld(t testing.TB, adjust ...func(*Config)) *world {
 	w.addTitle("film")
 	w.addTitle("other")
 	cfg := Config{
-		Ledger: w, Consensus: w, AwaitReadLease: w.present, Demand: w, Copies: w, Encoder: w, Access: Access{Public: true}, Metrics: w.registry,
-		Keys: func() (signing.Keyring, error) { return w.ring, nil },
+		Ledger: w, Consensus: w, AwaitReadLease: w.present, Demand: w, Copies: w, Encoder: w, Ladders: &w.ladders, Access: Access{Public: true}.always(), Metrics: w.registry,
+		Keys: func() (signing.Verifier, error) { return signing.Verifier{Keyring: w.ring}, nil },
 		Log:  slog.New(slog.NewTextHandler(t.Output(), nil)),
 	}
 	for _, f := range adjust {
@@ -167,7 +171,7 @@ func (w *world) Newest(id media.TitleID) (*media.Title, bool, error) {
 	return w.Title(id)
 }
 
-func (w *world) UnconfirmedFor() time.Duration {
+func (w *world) UnservedFor() time.Duration {
 	if w.noMajority {
 		return time.Since(time.Unix(0, 0))
 	}
@@ -181,6 +185,10 @@ func (w *world) Record(key media.Key) (ledger.Record, bool, error) {
 	return record, ok, nil
 }
 
+func (w *world) Pruned(media.Key) (ledger.Record, bool, error) {
+	return w.pruned, w.pruned.Facts.Pruned, nil
+}
+
 func (w *world) Barrier(ctx context.Context) error {
 	if w.noMajority {
 		return pause(ctx, time.Hour)
@@ -189,7 +197,7 @@ func (w *world) Barrier(ctx context.Context) error {
 	return nil
 }
 
-func (w *world) Steer(_ context.Context, present wire.Cap, _ time.Time) wire.Cap {
+func (w *world) Steer(_ context.Context, _ media.TitleID, present wire.Cap, _ time.Time) wire.Cap {
 	w.polled = present
 	return w.cap
 }
@@ -198,11 +206,11 @@ func (w *world) PollEvery(*media.Title, wire.Cap) time.Duration { return wire.Po
 
 func (w *world) HangUp(demand.Request) {}
 
+func (w *world) WaitsForSlot(media.Key) bool { return time.Now().Before(w.queuedUntil) }
+
 func (w *world) Opens(demand.Request) {}
 
 func (w *world) Guess(_ *media.Plan, g wire.Guess) { w.begun = append(w.begun, g.Key) }
-
-func (*world) Has(member.Version) bool { return true }
 
 func (w *world) TicketKey() []byte { return w.ticketKey }
 
@@ -225,7 +233,7 @@ func (w *world) Seen(r demand.Request) bool {
 
 func (w *world) Await(ctx context.Context, r demand.Request) (demand.Outcome, error) {
 	if w.startsAreSlow && !r.Hint.Skips {
-		time.Sleep(demand.RefuseAfter)
+		time.Sleep(demand.RefuseAfter - time.Since(r.Arrived))
 		return demand.Outcome{}, demand.ErrEncoding
 	}
 	if w.unsaved != nil {
@@ -235,7 +243,8 @@ func (w *world) Await(ctx context.Context, r demand.Request) (demand.Outcome, er
 		return demand.Outcome{Record: w.save(r.Key, 1), Start: r.Hint.Startup}, pause(ctx, w.lookUpTime)
 	}
 	outcome, err := w.encode(ctx, r, &w.orders)
-	outcome.Start = r.Hint.Startup
+	outcome.Start = r.Hint.Startup || w.knowsStarts
+	outcome.Begins = outcome.Start
 	return outcome, err
 }
 

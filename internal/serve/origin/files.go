@@ -20,23 +20,31 @@ import (
 // the lower rungs is redirected to a path that names their number. That path asks admission nothing, so caches may
 // keep its reply unless it carries a ticket.
 func (x *exchange) serveMultivariant() error {
+	if err := x.readFilter(); err != nil {
+		return err
+	}
 	if !x.title.Plan.Named && x.title.ID != x.file.Key.Title { // its playlists work only in its own folder
-		x.redirect(x.multivariantOf(x.title.ID) + offer.Query(x.ticket.text))
+		x.redirect(x.multivariantOf(x.title.ID) + x.filter.Query(x.ticket.text))
 		return nil
 	}
 	tiers := x.file.Rungs
+	var prepared []offer.Prepared
 	if tiers == 0 {
 		x.w.Header().Set(hls.RevisionHeader, strconv.Itoa(x.title.ID.Revision()))
-		admitted, err := x.admit()
+		prepared = x.cfg.Ladders.InReach(x.title)
+		admitted, err := x.admit(replacesQuick(prepared))
 		if err := cmp.Or(x.permitAgain(true), err); err != nil {
 			return err
 		}
-		if x.title.Plan.Shortens(admitted) {
+		if x.title.Plan.Shortens(admitted) && !replacesQuick(prepared) { // a short ladder would take encodes, and that takes none
 			x.redirect(x.shortLadder(admitted))
 			return nil
 		}
+		for _, ladder := range prepared {
+			x.metrics.prepared.WithLabelValues(ladder.Form.String()).Inc()
+		}
 	}
-	tracks, err := x.offer(tiers)
+	tracks, err := x.offer(tiers, prepared...)
 	if err != nil {
 		return err
 	}
@@ -51,23 +59,32 @@ func (x *exchange) serveMultivariant() error {
 		tracks.LowestFirst = x.startsSlowly(tracks)
 		x.guessFirstSegments(tracks)
 	}
+	text := func() []byte { return write(tracks) }
 	if tiers == 0 || x.file.Ticketed {
-		tracks.ListStills() // their names may change, so no lasting playlist has them
+		if !x.filter.HidesStills() {
+			tracks.ListStills() // their names may change, so no lasting playlist has them
+		}
+		tracks.ForBrowser = fromBrowser(x.r)
 		tracks.Ticket, tracks.Steered = x.ticket.text, x.maySteer(tracks)
-		tracks.Caps = x.capsToList(tracks)
-		x.sendViewersPlaylist(contentType, write(tracks))
+		tracks.Caps = capsToList(tracks)
+		x.sendViewersPlaylist(contentType, writerOf(text), x.playlists.zip)
 		return nil
 	}
-	text := write(tracks)
-	x.sendPlaylist(contentType, media.Sum(text), func() []byte { return text })
+	x.sendPlaylist(contentType, media.Sum(text()), writerOf(text))
 	return nil
 }
 
 // offer lists the revision's tracks as the request may have them.
-func (x *exchange) offer(tiers int) (offer.Offer, error) {
+func (x *exchange) offer(tiers int, prepared ...offer.Prepared) (offer.Offer, error) {
 	tracks, err := offer.Of(x.title, x.cfg.Encoder, tiers)
 	if err == nil {
+		err = tracks.Prepare(x.title, x.cfg.Encoder, prepared)
+	}
+	if err == nil {
 		err = x.capLadder(&tracks)
+	}
+	if err == nil {
+		err = x.applyFilter(&tracks)
 	}
 	if err == nil && x.keys != nil {
 		tracks.Protect(x.title.ID, x.keys)
@@ -86,8 +103,8 @@ func (x *exchange) lastingFolder() string {
 
 // shortLadder is the relative URL of the requested playlist or manifest, with only so many tiers of video.
 func (x *exchange) shortLadder(tiers int) string {
-	file := hls.File{Kind: x.file.Kind, Rungs: tiers, Ticketed: x.ticket.text != ""}
-	query := offer.Query(x.ticket.text)
+	file := hls.File{Kind: x.file.Kind, Rungs: tiers, Ticketed: x.ticket.text != "" || x.filter.IsSet()}
+	query := x.filter.Query(x.ticket.text)
 	if x.title.Plan.Named || x.keys != nil {
 		return x.lastingFolder() + file.Name() + query
 	}

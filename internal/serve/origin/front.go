@@ -4,9 +4,12 @@ import (
 	"context"
 	"net"
 	"net/http"
+	"net/netip"
+	"strconv"
 	"sync"
 	"time"
 
+	"github.com/wick-cluster/wick/internal/dispatch/fading"
 	"github.com/wick-cluster/wick/internal/dispatch/wire"
 	"github.com/wick-cluster/wick/internal/media"
 	"github.com/wick-cluster/wick/internal/serve/demand"
@@ -22,6 +25,8 @@ const (
 	retriesHeader = "X-Wick-Retries"
 	// waitedHeader has the milliseconds that such a request has spent on other nodes.
 	waitedHeader = "X-Wick-Waited"
+	// arrivedHeader has the time at which the front got it, in Unix milliseconds on the front's clock.
+	arrivedHeader = "X-Wick-Arrived"
 	// mostWaited leaves this node some time to answer, however long that was.
 	mostWaited = demand.RefuseAfter - wire.SlightHoldUp
 	// leasedHeader is in the answer to a health check, if the node holds a read lease.
@@ -44,13 +49,54 @@ var (
 )
 
 // arrival is when a request reached the front, or else this node. Its deadlines count from then.
-func arrival(r *http.Request) time.Time {
+// unstated is a wait that its headers leave out.
+func arrival(r *http.Request, unstated time.Duration) time.Time {
 	waited := r.Header[waitedHeader]
 	if waited == nil {
 		return time.Now()
 	}
 	elsewhere, _ := readMillis(waited[0])
-	return time.Now().Add(-min(elsewhere, mostWaited))
+	return time.Now().Add(-min(elsewhere+unstated, mostWaited))
+}
+
+// frontClocks finds the time that a request has lost on a node that handed it back, or took no connection. HAProxy
+// sends it on with the same headers, so waitedHeader lacks that time. But the headers show when they were written, and
+// these are older than the same front's usually are. No two clocks need to agree for that.
+type frontClocks struct {
+	mu       sync.Mutex
+	freshest fading.Map[netip.Addr, headerAge]
+}
+
+// headerAge is how old a front's headers seemed at some time, by this node's clock.
+type headerAge struct {
+	age time.Duration
+	at  time.Time
+}
+
+// clockDrift is the share of time by which the usual age may grow, so that a step of either clock is soon forgotten.
+const clockDrift = 0.05
+
+func (f *frontClocks) unstatedWait(r *http.Request) time.Duration {
+	if r.Header[retriesHeader] == nil {
+		return 0
+	}
+	arrived, err := strconv.ParseInt(r.Header.Get(arrivedHeader), 10, 64)
+	waited, isStated := readMillis(r.Header.Get(waitedHeader))
+	if err != nil || !isStated {
+		return 0
+	}
+	front := sender(r)
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	now := time.Now()
+	age := now.Sub(time.UnixMilli(arrived).Add(waited))
+	usual := age
+	if last, known := f.freshest.Get(now, front); known {
+		usual = min(age, last.age+time.Duration(clockDrift*float64(now.Sub(last.at))))
+	}
+	usual = max(usual, age-mostWaited) // however large the step was
+	f.freshest.Put(now, front, headerAge{usual, now})
+	return age - usual
 }
 
 // TellOfLease lets the front's health check see whether the node still serves saved segments, even if it is unready.
@@ -89,10 +135,10 @@ func (x *exchange) orHandBack(ctx context.Context) (_ context.Context, done func
 		return ctx, func() {}
 	}
 	ctx, cancel := context.WithCancelCause(ctx)
-	confirmed := time.Now().Add(-x.cfg.Demand.UnconfirmedFor())
+	confirmed := time.Now().Add(-x.cfg.Demand.UnservedFor())
 	timer := time.AfterFunc(handBackAfter, func() {
 		// Newer word shows a cluster that is only slow, where another node would do no better.
-		for x.cfg.Demand.UnconfirmedFor() > time.Since(confirmed)-wire.DemandEvery/2 {
+		for x.cfg.Demand.UnservedFor() > time.Since(confirmed)-wire.DemandEvery/2 {
 			if time.Since(confirmed) >= outOfTouch {
 				cancel(errHandedBack)
 			}

@@ -3,6 +3,7 @@ package origin
 import (
 	"io"
 	"net/http"
+	"strconv"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -45,6 +46,33 @@ func TestARefusalCountsTheTimeOnOtherNodes(t *testing.T) {
 			began := time.Now()
 			requireRefusal(t, http.StatusServiceUnavailable, w.get(third, waitedHeader, waited))
 			require.Equal(t, left, time.Since(began))
+		})
+	}
+}
+
+func TestARefusalCountsTheTimeOnANodeThatHandedTheRequestBack(t *testing.T) {
+	for _, skew := range []time.Duration{0, time.Hour, -time.Hour} {
+		inWorld(t, func(t *testing.T, w *world) {
+			w.startsAreSlow = true
+			send := func(path string, ago time.Duration) {
+				arrived := strconv.FormatInt(time.Now().Add(skew-ago).UnixMilli(), 10)
+				w.get(path, retriesHeader, "425", arrivedHeader, arrived, waitedHeader, "0")
+			}
+			refusedAfter := func(ago time.Duration) time.Duration {
+				send(master, 0)
+				began := time.Now().Add(-ago)
+				send(third, ago)
+				return time.Since(began)
+			}
+			require.Equal(t, demand.RefuseAfter, refusedAfter(0))
+			require.Equal(t, demand.RefuseAfter, refusedAfter(outOfTouch))
+
+			skew -= time.Hour // the front's clock is set back
+			for range 41 {
+				time.Sleep(time.Second)
+				send(master, 0)
+			}
+			require.Equal(t, demand.RefuseAfter, refusedAfter(0))
 		})
 	}
 }

@@ -103,7 +103,7 @@ func (x *exchange) guessChosenRung() {
 // guessSecondSegment is for the reply that starts a viewer's playback. Lookahead makes the next segment in that
 // reply's own rung.
 func (x *exchange) guessSecondSegment(first media.Key) {
-	if first.Rendition.Kind() != media.Video || !fromBrowser(x.r) || !x.isNewViewer() {
+	if first.Rendition.Kind() != media.Video || first.Rendition.IsPrepared() || !fromBrowser(x.r) || !x.isNewViewer() {
 		return
 	}
 	tracks, err := x.offer(0)

@@ -15,14 +15,14 @@ type Limits struct {
 	ColdPerTitle int
 	// ColdPerAddress is the same over all titles.
 	ColdPerAddress int
-	// ReplyBytes is how much memory the segments that are being sent can take.
+	// ReplyBytes is how much memory the segments, playlists and stills that are being sent can take.
 	ReplyBytes int64
 	// TicketlessLast ranks requests without a ticket behind all viewers, so that a crawler takes nothing from them.
 	// It is off, since a real client that drops its ticket would stall on a busy cluster. Turn it on once
 	// all of yours carry theirs. See journal/tickets.md.
 	TicketlessLast bool
-	// TrustedProxies are believed when they name a viewer in X-Forwarded-For.
-	TrustedProxies []netip.Prefix
+	// TrustedProxies, if set, gives those that are believed when they name a viewer in X-Forwarded-For.
+	TrustedProxies func() []netip.Prefix
 }
 
 // The defaults suit an address that may be a CDN's, with thousands of viewers behind it. A lower limit
@@ -40,9 +40,10 @@ func (l Limits) orDefaults() Limits {
 	return l
 }
 
-// outboxBytes is the part of ReplyBytes that the segments themselves can fill. As much again is
-// garbage that is yet to be collected, and the other half is for the sockets that they pass through.
+// outboxBytes is the part of ReplyBytes that segments can fill, and remadeBytes that for playlists and stills. As much
+// again is garbage that is yet to be collected, and the rest is for the sockets that they pass through.
 func (l Limits) outboxBytes() int64 { return l.ReplyBytes / 4 }
+func (l Limits) remadeBytes() int64 { return l.ReplyBytes / 16 }
 
 // viewer is the address that a request is charged to: the nearest one that is not a trusted proxy.
 // A subscriber has a whole IPv6 /64, so that counts as one address.
@@ -77,5 +78,5 @@ func parseHop(hop string) (netip.Addr, error) {
 }
 
 func (l Limits) trusts(addr netip.Addr) bool {
-	return slices.ContainsFunc(l.TrustedProxies, func(p netip.Prefix) bool { return p.Contains(addr) })
+	return l.TrustedProxies != nil && slices.ContainsFunc(l.TrustedProxies(), func(p netip.Prefix) bool { return p.Contains(addr) })
 }

@@ -66,7 +66,7 @@ func TestHangingUpDoesNotFreeTheAllowanceAtOnce(t *testing.T) {
 }
 
 func TestViewerAddress(t *testing.T) {
-	limits := Limits{TrustedProxies: []netip.Prefix{netip.MustParsePrefix("10.0.0.0/8")}}
+	limits := Limits{TrustedProxies: func() []netip.Prefix { return []netip.Prefix{netip.MustParsePrefix("10.0.0.0/8")} }}
 	for _, c := range []struct{ remote, forwarded, want string }{
 		{"192.0.2.1:5", "198.51.100.1", "192.0.2.1"},
 		{"10.0.0.1:5", "203.0.113.9, 198.51.100.1, 10.0.0.2", "198.51.100.1"},

@@ -20,6 +20,7 @@ type metrics struct {
 	refusals         *prometheus.CounterVec
 	admitted         []prometheus.Counter // by the top rung of the viewer's ladder
 	admittedLite     prometheus.Counter
+	prepared         *prometheus.CounterVec
 }
 
 func newMetrics(registry prometheus.Registerer) *metrics {
@@ -38,7 +39,7 @@ func newMetrics(registry prometheus.Registerer) *metrics {
 			Name: "wick_origin_capped_polls_total", Help: "Answers that held a player to a lower rung. Each such player asks every 4 s.",
 		}),
 		unsaved: factory.NewCounter(prometheus.CounterOpts{
-			Name: "wick_origin_unsaved_total", Help: "Segments that viewers got unsaved, since the disks were full or the majority was slow.",
+			Name: "wick_origin_unsaved_total", Help: "Segments that viewers got unsaved, since the disks were full or commits were late.",
 		}),
 		waiting: factory.NewGauge(prometheus.GaugeOpts{
 			Name: "wick_origin_waiting_requests", Help: "Requests that wait for an encode.",
@@ -58,5 +59,11 @@ func newMetrics(registry prometheus.Registerer) *metrics {
 		m.admitted = append(m.admitted, admitted.WithLabelValues(r.String()))
 	}
 	m.admittedLite = admitted.WithLabelValues(media.RLite.String())
+	m.prepared = factory.NewCounterVec(prometheus.CounterOpts{
+		Name: "wick_origin_prepared_total", Help: "New viewers who were offered a prepared ladder, by its form.",
+	}, []string{"form"})
+	for _, form := range media.PreparedForms {
+		m.prepared.WithLabelValues(form.String())
+	}
 	return m
 }

@@ -29,13 +29,11 @@ import (
 	"net"
 	"net/http"
 	"net/netip"
-	"strings"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/time/rate"
 
-	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/dispatch/wire"
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/media"
@@ -55,8 +53,8 @@ type Ledger interface {
 	Live(media.TitleID) (*media.Title, bool, error)
 	Newest(media.TitleID) (*media.Title, bool, error)
 	Record(media.Key) (ledger.Record, bool, error)
+	Pruned(media.Key) (ledger.Record, bool, error)
 	TicketKey() []byte
-	Has(member.Version) bool
 }
 
 // Consensus brings the local ledger up to date.
@@ -66,11 +64,12 @@ type Consensus interface {
 
 // Demand is the origin's line to the coordinator.
 type Demand interface {
-	UnconfirmedFor() time.Duration
+	UnservedFor() time.Duration
 	Admit(context.Context, *media.Title, demand.Visitor) wire.Verdict
-	Steer(ctx context.Context, present wire.Cap, admitted time.Time) wire.Cap
+	Steer(ctx context.Context, title media.TitleID, present wire.Cap, admitted time.Time) wire.Cap
 	PollEvery(title *media.Title, told wire.Cap) time.Duration
 	Opens(demand.Request)
+	WaitsForSlot(media.Key) bool
 	HangUp(demand.Request)
 	Guess(*media.Plan, wire.Guess)
 	Seen(demand.Request) (starts bool)
@@ -98,14 +97,18 @@ type Config struct {
 	Demand         Demand
 	Copies         Copies
 	Encoder        Encoder
+	Ladders        Ladders
 	Stills         *stills.Maker
 	// LendLease, if set, notes that a cache will go by the next answer for some time, or refuses that.
 	LendLease func(time.Duration) bool
 	// Keys gives the keys of signed URLs, as signing.Follow does.
-	Keys func() (signing.Keyring, error)
+	Keys func() (signing.Verifier, error)
+	// IsEdge, if set, reports whether a token is that of an edge function.
+	IsEdge func(token string) bool
 	// Vault reads the keys of protected titles.
-	Vault  *drm.Vault
-	Access Access
+	Vault *drm.Vault
+	// Access gives the present rule, and a new pointer once that has changed.
+	Access func() *Access
 	Limits Limits
 	Spool  Spool
 	// Restarted is when this process took the port over from an earlier one, if it did.
@@ -118,6 +121,10 @@ type Config struct {
 	OnStart func(warm bool, wait time.Duration)
 	// OnSetback, if set, hears of each request that the cluster refused, failed or started late.
 	OnSetback func(cause string, id media.TitleID)
+	// AwaitsRecords, if set, reports whether a restore has yet to come to a title.
+	AwaitsRecords func(media.TitleID) bool
+	// OnSent, if set, hears of each file that was sent, with the length of its video if it is a segment of that.
+	OnSent func(id media.TitleID, bytes int, video time.Duration, isPrepared bool)
 	// OnUnknown, if set, hears of each title that is asked for and that the ledger lacks. It must not block.
 	OnUnknown func(media.TitleID)
 	Log       *slog.Logger
@@ -132,6 +139,7 @@ type Origin struct {
 	encrypters *encrypters
 	allowance  *allowance
 	outbox     *outbox
+	remade     *remade
 	metrics    *metrics
 	starts     *startTimer
 	refusals   *refusalLog
@@ -140,6 +148,7 @@ type Origin struct {
 
 	stillsInLine *quota[netip.Addr, hls.File]
 	unanswered   unanswered
+	fronts       frontClocks
 }
 
 // New returns an Origin. It runs no goroutine of its own.
@@ -156,6 +165,7 @@ func New(cfg Config) *Origin {
 		encrypters: newEncrypters(),
 		allowance:  newAllowance(cfg.Limits),
 		outbox:     newOutbox(cfg.Limits.outboxBytes(), newSpool(cfg.Spool, spoolFiles())),
+		remade:     &remade{limit: cfg.Limits.remadeBytes()},
 		metrics:    metrics,
 		unshared:   newUnsharedWatch(cfg),
 		starts:     &startTimer{metrics: metrics, hear: cfg.OnStart, late: cfg.OnSetback, failed: map[startKey][]*attempt{}},
@@ -168,27 +178,23 @@ func New(cfg Config) *Origin {
 }
 
 func (o *Origin) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	x := exchange{Origin: o, w: w, r: r, arrived: arrival(r)}
-	var err error
-	if strings.HasPrefix(r.URL.Path, signing.Root) {
-		o.cfg.Access.shareWithAll(w.Header(), r) // access rests on the URL alone, never on cookies
-	} else {
-		err = o.cfg.Access.check(w.Header(), r, o.cfg.Limits)
-	}
+	x := exchange{Origin: o, w: w, r: r, arrived: arrival(r, o.fronts.unstatedWait(r))}
+	x.readEdge()
+	x.judgeAccess() // even a refusal needs its headers
 	if r.Method == http.MethodOptions {
-		answerPreflight(w)
+		answerPreflight(w, r)
 		return
 	}
 	o.unanswered.add(&x)
 	defer o.unanswered.remove(&x)
-	if err == nil {
-		err = x.serve()
-	}
+	err := x.serve()
 	if err != nil && x.leaveToSuccessor() {
 		return
 	}
 	if err != nil {
 		x.refuse(err)
+	} else {
+		x.countReply()
 	}
 	if !errors.Is(err, errAroundCache) { // the same request is about to come again
 		x.logRequest()
@@ -204,6 +210,11 @@ type exchange struct {
 	arrived time.Time
 	ticket  signedTicket
 	logged  accesslog.Entry
+	edge    edgeRequest
+	filter  offer.Filter
+	// judgedBy is the rule by which the request was last judged, and denied is why that keeps it out.
+	judgedBy *Access
+	denied   error
 	// etagPrefix lets a browser return its ticket.
 	etagPrefix string
 	// byNumber says that the path leads to a Named revision by its number, which another may come to have.
@@ -220,12 +231,18 @@ func (x *exchange) serve() error {
 	if err := x.awaitFirstLease(); err != nil {
 		return err
 	}
+	if x.edge.wantsRules {
+		return x.serveRules()
+	}
 	if err := x.permitOnArrival(); err != nil {
 		return err
 	}
 	x.ticket = x.checkTicket(x.r.URL.Query().Get(offer.TicketParameter))
 	if err := x.findFile(); err != nil {
 		return err
+	}
+	if x.edge.wantsApproval {
+		return x.serveApproval()
 	}
 	if x.file.Kind.IsStill() {
 		return x.serveStills()

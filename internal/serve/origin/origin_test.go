@@ -123,7 +123,26 @@ func TestMethods(t *testing.T) {
 	require.Contains(t, preflight.Header().Get("Access-Control-Allow-Headers"), "CMCD-Request")
 }
 
-func paid(c *Config) { c.Access = Access{} }
+func TestAPageMaySendAnyHeaderButAProxys(t *testing.T) {
+	asked := "traceparent,x-requested-with, cache-control,x-forwarded-for,x-wick-waited,via,*"
+	allowed := newWorld(t).do(request(http.MethodOptions, master, "Access-Control-Request-Headers", asked)).Header().Get("Access-Control-Allow-Headers")
+	require.Regexp(t, "Range, Traceparent, X-Requested-With, Cache-Control$", allowed)
+}
+
+func TestAnUnknownFileIsMissingOnlyUnderAValidSignature(t *testing.T) {
+	inWorld(t, func(t *testing.T, w *world) {
+		folder := func(until time.Duration) string {
+			return strings.TrimSuffix(w.ring.Sign("film", time.Now().Add(until)), "master.m3u8")
+		}
+		for _, name := range []string{"", "nothing.txt", "720p/", "720p/01.m4s", "4k/0.m4s", "../other/master.m3u8"} {
+			requireRefusal(t, http.StatusNotFound, w.get(folder(time.Hour)+name))
+			requireRefusal(t, http.StatusForbidden, w.get(folder(-time.Hour)+name))
+			requireRefusal(t, http.StatusForbidden, w.get(strings.Replace(folder(time.Hour), "film", "other", 1)+name))
+		}
+	}, paid)
+}
+
+func paid(c *Config) { c.Access = Access{}.always() }
 
 func TestPaidTitlesNeedASignature(t *testing.T) {
 	inWorld(t, func(t *testing.T, w *world) {

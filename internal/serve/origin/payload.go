@@ -8,12 +8,12 @@ import (
 	"time"
 )
 
-// payload is one reply's hold on its segment. A saved segment can always be fetched again, so a
-// reply that loses its parcel takes another, and goes on where it was.
+// payload is one reply's hold on its body. A saved segment can always be fetched again, and a playlist written
+// again, so a reply that loses its parcel takes another, and goes on where it was.
 type payload struct {
-	size   int64
-	outbox *outbox
-	// again fetches the segment for a reply that has some bytes left to send.
+	size    int64
+	release func(*parcel)
+	// again fetches the body for a reply that has some bytes left to send.
 	again func(left int64) (*parcel, error)
 
 	mu     sync.Mutex // http.ServeContent may still read once it has returned
@@ -22,7 +22,7 @@ type payload struct {
 
 // payloadOf takes over a delivery's parcel. The caller closes it.
 func (d *delivery) payloadOf(p *parcel) *payload {
-	return &payload{size: p.size, outbox: d.outbox, parcel: p, again: func(left int64) (*parcel, error) {
+	return &payload{size: p.size, release: d.outbox.close, parcel: p, again: func(left int64) (*parcel, error) {
 		x := *d.exchange
 		x.arrived = time.Now()
 		ctx, cancel := context.WithCancel(context.WithoutCancel(x.r.Context()))
@@ -52,7 +52,7 @@ func (l *payload) from(start int64, use func(p *parcel, offset int64) (int64, er
 		if !errors.Is(err, errDropped) && !errors.Is(err, errSpoolRot) {
 			return taken, err
 		}
-		l.outbox.close(l.parcel)
+		l.release(l.parcel)
 		l.parcel, err = l.again(l.size - start - taken)
 		if err != nil {
 			return taken, err
@@ -73,7 +73,7 @@ func (l *payload) close() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.parcel != nil {
-		l.outbox.close(l.parcel)
+		l.release(l.parcel)
 		l.parcel = nil
 	}
 }

@@ -25,12 +25,18 @@ type permission struct {
 	title *media.Title
 	keys  *drm.Set  // nil unless the title is protected
 	until time.Time // when the URL stops working; zero if it never does
+
+	titleEnds media.Date
 }
 
 // permit judges the request's URL by this node's ledger. It waits for a read lease until the given time.
 func (x *exchange) permit(leaseBy time.Time) (p permission, err error) {
 	if err := x.cfg.AwaitReadLease(x.r.Context(), leaseBy); err != nil {
 		return p, err
+	}
+	x.judgeAccess()
+	if x.denied != nil {
+		return p, x.denied
 	}
 	if err := x.lendToCache(); err != nil {
 		return p, err
@@ -43,6 +49,7 @@ func (x *exchange) permit(leaseBy time.Time) (p permission, err error) {
 	if err != nil {
 		return p, err
 	}
+	p.titleEnds = p.title.Until
 	expires := p.title.Until.Time()
 	endsSooner := p.until.IsZero() || expires.Before(p.until)
 	if p.title.Until != 0 && endsSooner {
@@ -87,7 +94,7 @@ func (x *exchange) permitAgain(due bool) error {
 	if err != nil {
 		return err
 	}
-	x.until = now.until
+	x.until, x.titleEnds = now.until, now.titleEnds
 	if x.file.IsEntrance() { // any other path names its keys
 		x.keys = now.keys
 	}
@@ -109,6 +116,10 @@ func (x *exchange) readURL() (permission, error) {
 		return permission{}, err
 	}
 	file, until, err := ring.Check(path, time.Now())
+	if errors.Is(err, signing.ErrInvalid) { // a signature covers a whole folder, so it may be sound and the file unknown
+		_, _, err = ring.Check(hls.MasterBeside(path), time.Now())
+		return permission{}, cmp.Or[error](err, errNoPath)
+	}
 	return permission{file: file, until: until, terms: signing.TermsOf(path)}, err
 }
 
@@ -127,6 +138,9 @@ func (x *exchange) findTitle(file hls.File, preview bool) (*media.Title, error) 
 	}
 	if !plays {
 		return nil, errNoTitle
+	}
+	if x.cfg.AwaitsRecords != nil && x.cfg.AwaitsRecords(title.ID) {
+		return nil, ErrAwaitsRestore
 	}
 	return title, nil
 }

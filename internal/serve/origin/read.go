@@ -29,6 +29,9 @@ const rebuildPause = 250 * time.Millisecond
 // have come late, as in a failover, or its bytes may trickle over a bad link.
 const slowStart = 400 * time.Millisecond
 
+// shortestFetch is the least time that a start gets to read its segment. It is enough for a sound holder nearby.
+const shortestFetch = 50 * time.Millisecond
+
 // On a node whose own link is full every read trickles, so only a few of those get an encode: so many at once, and
 // one a second.
 const slowStartBurst = 4
@@ -75,9 +78,10 @@ func (d *delivery) read(ctx context.Context, tried []ledger.Record, stall func()
 		go func() { end(contain.Run(func() error { return asBegun.rebuild(race, tried) })) }()
 	})
 	stuck := func() { stall(); encode() }
-	defer d.hurryStart(encode, end)()
+	defer d.hurryStart(encode)()
 	bytes, err := d.cfg.Copies.Read(race, d.key, d.record, stuck)
 	if errors.Is(err, copies.ErrUnreachable) {
+		d.noteLoss()
 		stuck()
 		<-race.Done()
 	}
@@ -94,37 +98,42 @@ func (d *delivery) read(ctx context.Context, tried []ledger.Record, stall func()
 	return bytes, err
 }
 
-// hurryStart sets a start's two timers, which run until stop is called. The first begins a rebuild beside a slow
-// read. The second refuses a new viewer just before the promised time. The read then goes on, for the viewer's
-// retry.
-func (d *delivery) hurryStart(encode func(), refuse context.CancelCauseFunc) (stop func()) {
-	if !d.starts {
+// hurryStart begins a rebuild beside a start's slow read, unless stop is called first.
+func (d *delivery) hurryStart(encode func()) (stop func()) {
+	wasSaved := d.making.Encode == 0
+	if !d.starts || !wasSaved {
 		return func() {}
 	}
-	left, wasSaved := time.Until(d.arrived.Add(slowStart)), d.making.Encode == 0
-	if wasSaved && left <= 0 {
+	left := time.Until(d.arrived.Add(slowStart))
+	if left <= 0 {
 		encode()
+		return func() {}
 	}
 	slow := time.AfterFunc(left, func() {
-		if wasSaved && left > 0 && d.slowStarts.Allow() {
+		if d.slowStarts.Allow() {
 			encode()
 		}
 	})
-	declared := d.hint.Startup && !d.hint.Starved
-	isNew := declared || d.key.Index == 0
-	grace := time.Until(d.arrived.Add(promised[false] - wire.SlightHoldUp/2))
-	if !isNew || d.hint.Skips || grace < slowStart {
-		return func() { slow.Stop() }
+	return func() { slow.Stop() }
+}
+
+// inTimeForStart gives a context for the fetch, which ends just before the promised time if the request is known to be
+// a start. The read of the holders then goes on, for the viewer's retry.
+func (d *delivery) inTimeForStart(ctx context.Context) (_ context.Context, done func()) {
+	opens := d.starts && d.key.Index == 0
+	begins := d.begins || opens
+	left := time.Until(d.arrived.Add(promised[false]))
+	if !begins || d.hint.Skips || left <= shortestFetch { // a refusal would be late too
+		return ctx, func() {}
 	}
-	cause := demand.ErrHeldUp
+	grace, cause := max(left-wire.SlightHoldUp/2, shortestFetch), demand.ErrHeldUp
+	if grace < slowStart && d.making.Encode > 0 { // its encode has left it too little time
+		cause = demand.ErrEncoding
+	}
 	if warmGrace := time.Until(d.arrived.Add(refuseWarmAfter)); d.heldByRestart && d.warm && warmGrace > 0 {
 		grace, cause = warmGrace, errRestarting
 	}
-	late := time.AfterFunc(grace, func() { refuse(cause) })
-	return func() {
-		slow.Stop()
-		late.Stop()
-	}
+	return context.WithTimeoutCause(ctx, grace, cause)
 }
 
 // rebuild has a segment made again. It always returns an error: a rebuilt after success, and otherwise the cause.

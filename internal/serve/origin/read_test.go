@@ -78,3 +78,24 @@ func TestAWarmStartOverABadLinkIsInTimeOrRefused(t *testing.T) {
 		time.Sleep(retryWithin)
 	})
 }
+
+func TestAStartWhoseRecordComesLateIsStillAnsweredInTime(t *testing.T) {
+	// Package demand holds a start for up to 2.875 s.
+	for record := 2 * time.Second; record <= 2875*time.Millisecond; record += 25 * time.Millisecond {
+		for fetch, status := range map[time.Duration]int{20 * time.Millisecond: http.StatusOK, time.Second: http.StatusServiceUnavailable} {
+			for _, cmcd := range []string{"su", ""} {
+				inWorld(t, func(t *testing.T, w *world) {
+					w.encodeTime, w.fetchTime, w.trickles, w.knowsStarts = record, fetch, true, cmcd == ""
+					began := time.Now()
+					require.Equal(t, status, w.get(third, "CMCD-Request", cmcd).Code, "a record after %v", record)
+					require.Less(t, time.Since(began), promised[false], "a record after %v", record)
+					time.Sleep(retryWithin)
+				})
+			}
+		}
+	}
+	inWorld(t, func(t *testing.T, w *world) {
+		w.encodeTime, w.fetchTime, w.trickles = demand.RefuseAfter, time.Second, true
+		requireWhole(t, w.get(third)) // it may be playing on
+	})
+}

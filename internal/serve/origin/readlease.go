@@ -19,5 +19,5 @@ var (
 	ErrCatchingUp    error = newRefusal("catching_up", "this node is catching up with the cluster", "1")
 	ErrNoMajority    error = errNoMajority
 	ErrSuperseded    error = newRefusal("superseded", "this node is out of service", "1")
-	ErrAwaitsRestore error = newRefusal("awaits_restore", "the cluster was recovered, and waits for its backup; wick status has the cause", "10")
+	ErrAwaitsRestore error = newRefusal("awaits_restore", "the cluster was recovered, and waits for its operator to restore and open it; wick status has the cause", "10")
 )

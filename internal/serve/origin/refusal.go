@@ -25,15 +25,16 @@ func (r *refusal) Error() string { return r.message }
 
 var (
 	errMethod     = newRefusal("bad_method", "use GET or HEAD", "")
-	errUnsigned   = newRefusal("forbidden", "this node serves signed URLs only: see wick sign, or start it with --public", "")
-	errForeign    = newRefusal("forbidden", "this node serves unsigned URLs only to its own machine and page: see wick sign, or start it with --allow-origin or --public", "")
-	errProxied    = newRefusal("forbidden", "this request may have come through a proxy, so it needs a signed URL: see wick sign, or start the node with --public", "")
+	errUnsigned   = newRefusal("forbidden", "this node serves signed URLs only: see wick sign, or wick config set public on", "")
+	errForeign    = newRefusal("forbidden", "this node serves unsigned URLs only to its own machine and page: see wick sign, or set allow-origin or public with wick config", "")
+	errProxied    = newRefusal("forbidden", "this request may have come through a proxy, so it needs a signed URL: see wick sign, or wick config set public on", "")
 	errNoPath     = newRefusal("not_found", "no such path: start at /titles/{id}/master.m3u8", "")
 	errNoTitle    = newRefusal("not_found", "no such title, or it is not available now", "")
 	errNoTrack    = newRefusal("not_found", "the title has no such rendition", "")
 	errNoSegment  = newRefusal("not_found", "the title ends before this segment", "")
 	errNoSlots    = newRefusal("door", "every encoder is busy with other viewers", "5")
 	errNoRoom     = newRefusal("no_room", "fewer than two nodes have room to store this title's segments; wick status has the cause", "30")
+	errLogIsFull  = newRefusal("door", "the cluster is recording as many new segments as it can", "5")
 	errNoSource   = newRefusal("no_source", "the title's source does not answer; wick status has the cause", "2")
 	errNoMajority = newRefusal("no_majority", "this node can't reach a coordinator that has a majority", "2")
 	errNoWorker   = newRefusal("no_worker", "no node can make and store this segment just now; wick status has the cause", "2")
@@ -53,7 +54,8 @@ func refusalFor(err error) *refusal {
 		return errFailed
 	}
 	switch {
-	case errors.Is(err, signing.ErrInvalid), errors.Is(err, signing.ErrExpired), errors.Is(err, signing.ErrUnknownKey):
+	case errors.Is(err, signing.ErrInvalid), errors.Is(err, signing.ErrExpired), errors.Is(err, signing.ErrUnknownKey),
+		errors.Is(err, signing.ErrRevoked), errors.Is(err, signing.ErrSubjectRevoked):
 		return newRefusal("forbidden", err.Error(), "")
 	case errors.Is(err, demand.ErrNoMajority):
 		return errNoMajority

@@ -5,6 +5,7 @@ import (
 	"io"
 	"net/http"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/wick-cluster/wick/internal/media"
@@ -31,12 +32,22 @@ const year = 365 * 24 * time.Hour
 
 const methods = "GET, HEAD, OPTIONS"
 
-func answerPreflight(w http.ResponseWriter) {
+// answerPreflight lets a page send any header, such as those of tracing, except the ones that wick believes of a
+// proxy. A browser may share a trusted proxy's address.
+func answerPreflight(w http.ResponseWriter, r *http.Request) {
+	allowed := []string{"Authorization, CMCD-Object, CMCD-Request, CMCD-Session, CMCD-Status, Content-Type, If-None-Match, If-Range, Range"}
+	for name := range strings.SplitSeq(strings.Join(r.Header["Access-Control-Request-Headers"], ","), ",") {
+		name = http.CanonicalHeaderKey(strings.TrimSpace(name))
+		if name != "" && name != "*" && !isProxyHeader(name) && !strings.HasPrefix(name, "X-Wick-") {
+			allowed = append(allowed, name)
+		}
+	}
 	h := w.Header()
 	h.Set("Allow", methods)
 	h.Set("Access-Control-Allow-Methods", methods)
-	h.Set("Access-Control-Allow-Headers", "Authorization, CMCD-Object, CMCD-Request, CMCD-Session, CMCD-Status, Content-Type, If-None-Match, If-Range, Range")
+	h.Set("Access-Control-Allow-Headers", strings.Join(allowed, ", "))
 	h.Set("Access-Control-Max-Age", "86400")
+	h["Cache-Control"] = neverStore // it answers one page's headers
 	w.WriteHeader(http.StatusNoContent)
 }
 
@@ -71,7 +82,7 @@ type file struct {
 	body        body
 }
 
-// body is a segment's payload, or its subtitles in boxes, or else the bytes of a small file.
+// body is a payload, or subtitles in boxes, or else the bytes of a small file.
 type body struct {
 	bytes   []byte
 	payload *payload
@@ -108,19 +119,19 @@ func (x *exchange) send(f file) {
 	h := w.Header()
 	h["Content-Type"] = f.contentType
 	h["X-Content-Type-Options"] = noSniffing // some files hold users' text
-	until := x.until
+	until, mayKeep := x.cacheLife()
 	if time.Until(until) > year {
 		until = time.Now().Add(year)
 	}
 	h["Cache-Control"] = f.caching.header(until)
 	secondPath := x.byNumber || x.file.Ticketed
-	if f.caching == immutable && secondPath {
+	mayKeep = mayKeep && !secondPath
+	if f.caching == immutable && !mayKeep {
 		h["Cache-Control"] = neverStore
 	} else if f.caching == immutable && !until.IsZero() {
 		h.Set("Expires", until.UTC().Format(http.TimeFormat)) // stays true behind a cache that sends no Age
 	}
-	tag := []string{"title:" + string(x.title.ID.Base())}
-	h["Cache-Tag"], h["Surrogate-Key"] = tag, tag // by which CDNs purge
+	x.tagForPurge()
 	h["Etag"] = []string{`"` + x.etagPrefix + f.digest.String() + `"`}
 	h["Accept-Ranges"] = byteRanges
 	h["Content-Length"] = []string{strconv.Itoa(f.body.size())}
@@ -128,15 +139,18 @@ func (x *exchange) send(f file) {
 	x.logReply(http.StatusOK)
 	limitSendTime(w, f.body.size())
 
-	if r.Header.Get("Range") == "bytes=-0" { // ServeContent would send a range that ends before it starts
-		r.Header.Set("Range", "bytes="+strconv.Itoa(f.body.size())+"-")
-	}
-	switch {
-	case r.Header["Range"] != nil || r.Header["If-None-Match"] != nil || r.Header["If-Match"] != nil:
-		http.ServeContent(uncachedErrors{w, &x.logged.Status}, r, "", time.Time{}, f.body.reader())
+	switch _, isPart := wantedRanges(r); {
+	case isPart || r.Header["If-None-Match"] != nil || r.Header["If-Match"] != nil:
+		http.ServeContent(uncachedErrors{w, &x.logged.Status}, forServeContent(r, f.body.size()), "", time.Time{}, f.body.reader())
 	case r.Method == http.MethodGet:
 		writeBody(w, r, f.body)
 	}
+}
+
+// tagForPurge sets the headers by which CDNs purge a title.
+func (x *exchange) tagForPurge() {
+	tag, h := []string{"title:" + string(x.title.ID.Base())}, x.w.Header()
+	h["Cache-Tag"], h["Surrogate-Key"] = tag, tag
 }
 
 // uncachedErrors keeps caches from storing the refusals of http.ServeContent.

@@ -45,6 +45,7 @@ func (x *exchange) awaitFirstLease() error {
 		if inPlace {
 			return x.cfg.AwaitReadLease(x.r.Context(), until)
 		}
+		x.countTimeInSocket() // it may yet turn out to be a seek, which has waited while the node opened its folder
 	case !x.skipsRefused():
 		return x.awaitLeaseForStart(path, file, inPlace)
 	}
@@ -99,6 +100,9 @@ func (o *Origin) SeemsWarm(path string) bool {
 	}
 	key := file.Key
 	if file.IsEntrance() {
+		if replacesQuick(o.cfg.Ladders.InReach(title)) {
+			return true
+		}
 		key.Rendition = title.Plan.RungFor(0)
 	}
 	if title.Plan.Track(key.Rendition) == nil {

@@ -15,10 +15,6 @@ import (
 	"github.com/wick-cluster/wick/internal/serve/hls"
 )
 
-// hold is how long a request may wait for its segment. Players punish a 503 by skipping the
-// segment or banning its rendition, so waiting is better for as long as they will.
-const hold = 30 * time.Second
-
 // delivery is the state of one request for a segment.
 type delivery struct {
 	*exchange
@@ -26,10 +22,12 @@ type delivery struct {
 	hint demand.Hint
 
 	record   ledger.Record
-	warm     bool   // saved before the request arrived
-	starts   bool   // the request begins playback
-	unsaved  bool   // no ledger has the record
-	made     []byte // the unsaved bytes, if this node has made them
+	warm     bool          // saved before the request arrived
+	starts   bool          // the request may begin playback
+	begins   bool          // and is known to
+	unsaved  bool          // no ledger has the record
+	made     []byte        // the unsaved bytes, if this node has made them
+	lateBy   time.Duration // see demand.Outcome
 	making   wire.Timing
 	fetching time.Duration
 	resumed  func() // of a reply that fetches again: called when it has room
@@ -44,7 +42,7 @@ func (x *exchange) serveSegment(key media.Key) error {
 	if err := x.checkOnlySaved(key); err != nil {
 		return err
 	}
-	ctx, cancel := context.WithDeadline(x.r.Context(), x.arrived.Add(hold))
+	ctx, cancel := x.holdFor(key)
 	defer cancel()
 
 	d := delivery{exchange: x, key: key, hint: readHint(x.r)}
@@ -99,6 +97,8 @@ func (d *delivery) obtain(ctx context.Context) (b body, release func(), err erro
 	if err := d.awaitSaved(ctx); err != nil {
 		return body{}, nil, cmp.Or(context.Cause(ctx), err)
 	}
+	ctx, fetched := d.inTimeForStart(ctx)
+	defer fetched()
 	began := time.Now()
 	p, err := d.fetchLatest(ctx)
 	d.fetching = time.Since(began)
@@ -121,11 +121,13 @@ func (d *delivery) awaitSaved(ctx context.Context) (err error) {
 	}
 	if d.warm {
 		d.starts = d.cfg.Demand.Seen(d.request())
+		d.begins = d.starts && d.hint.DeclaresStart()
+		d.lookAhead()
 		return nil
 	}
 	outcome, err := d.order(ctx, func() (demand.Outcome, error) { return d.cfg.Demand.Await(ctx, d.request()) })
 	d.record, d.making, d.warm, d.starts = outcome.Record, outcome.Timing, outcome.Warm, outcome.Start
-	d.unsaved, d.made = outcome.Unsaved, outcome.Bytes
+	d.begins, d.unsaved, d.made, d.lateBy = outcome.Begins, outcome.Unsaved, outcome.Bytes, outcome.LateBy
 	return err
 }
 

@@ -52,6 +52,13 @@ func TestRangesAndConditions(t *testing.T) {
 		require.Equal(t, etag, reply.Header().Get("ETag"))
 	}
 	requireWhole(t, w.get(third, "Range", "bytes=5-9", "If-Range", `"stale"`))
+	require.Equal(t, body[5:10], w.get(third, "Range", "Bytes=5-9").Body.Bytes())
+	requireWhole(t, w.get(third, "Range", "seconds=1-2"))
+	requireWhole(t, w.get(third, "Range", "seconds=1-2", "If-None-Match", `"stale"`))
+	for _, condition := range []string{"Accept", "If-None-Match"} {
+		head := w.do(request(http.MethodHead, third, "Range", "bytes=5-9", condition, `"stale"`))
+		require.Equal(t, []any{http.StatusOK, whole.Header().Get("Content-Length")}, []any{head.Code, head.Header().Get("Content-Length")})
+	}
 	requireRefusal(t, http.StatusRequestedRangeNotSatisfiable, w.get(third, "Range", "bytes=99999-"))
 	requireRefusal(t, http.StatusRequestedRangeNotSatisfiable, w.get(third, "Range", "bytes=-0"))
 	requireRefusal(t, http.StatusPreconditionFailed, w.get(third, "If-Match", `"stale"`))
@@ -131,4 +138,28 @@ func TestFailures(t *testing.T) {
 			require.Equal(t, "text/plain; charset=utf-8", reply.Header().Get("Content-Type"))
 		}
 	})
+}
+
+func TestAViewerIsHeldPast30SecondsOnlyWhileItWaitsForASlot(t *testing.T) {
+	for _, c := range []struct{ queued, encode, answered time.Duration }{
+		{0, time.Minute, hold},
+		{40 * time.Second, time.Minute, 40*time.Second + fetchGrace},
+		{29 * time.Second, 32 * time.Second, 32 * time.Second}, // its bytes are on their way
+		{40 * time.Second, 43 * time.Second, 43 * time.Second},
+		{time.Hour, time.Minute, time.Minute},
+		{time.Hour, time.Hour, holdForSlot},
+	} {
+		inWorld(t, func(t *testing.T, w *world) {
+			began := time.Now()
+			w.queuedUntil, w.encodeTime = began.Add(c.queued), c.encode
+			reply := w.get(third)
+			require.InDelta(t, c.answered, time.Since(began), float64(time.Second))
+			if c.answered == c.encode {
+				requireWhole(t, reply)
+			} else {
+				requireRefusal(t, http.StatusServiceUnavailable, reply)
+				require.Contains(t, reply.Body.String(), "not ready in time")
+			}
+		})
+	}
 }

@@ -50,3 +50,10 @@ func TestAColdStartOfADearMasterHasItsLowestRungListedFirst(t *testing.T) {
 	w.get(filmsMaster, "User-Agent", "Mozilla/5.0")
 	assert.Empty(t, w.begun, "a viewer who has given no position may resume")
 }
+
+func TestAViewerOfDASHIsAdmittedAsUnsteered(t *testing.T) {
+	w := newWorldWithTickets(t)
+	w.get(filmsMaster)
+	w.get("/titles/film/manifest.mpd")
+	assert.Equal(t, []bool{false, true}, []bool{w.visitors[0].Unsteered, w.visitors[1].Unsteered})
+}

@@ -1,6 +1,7 @@
 package origin
 
 import (
+	"cmp"
 	"fmt"
 	"net/http"
 	"slices"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/wick-cluster/wick/internal/dispatch/wire"
 	"github.com/wick-cluster/wick/internal/media"
+	"github.com/wick-cluster/wick/internal/serve/demand"
 	"github.com/wick-cluster/wick/internal/serve/hls"
 	"github.com/wick-cluster/wick/internal/serve/offer"
 )
@@ -36,11 +38,11 @@ func (x *exchange) maySteer(o offer.Offer) bool {
 }
 
 // capsToList gives every cap below an offer's top rung, if its player would lose its subtitles in a cloned pathway.
-func (x *exchange) capsToList(o offer.Offer) (caps []media.Rendition) {
-	if !o.Steered || len(o.Subtitles) == 0 || !fromBrowser(x.r) {
+func capsToList(o offer.Offer) (caps []media.Rendition) {
+	if !o.Steered || len(o.Subtitles) == 0 || !o.ForBrowser {
 		return nil
 	}
-	top := o.Video[len(o.Video)-1].Rendition
+	top := o.Video[len(o.Video)-1].Rendition.Quick()
 	for _, rung := range o.Plan.Rungs() {
 		if rung.Rendition != top && rung.Rendition.Height() <= top.Height() {
 			caps = append(caps, rung.Rendition)
@@ -55,7 +57,7 @@ func (x *exchange) capIn(parameter string) wire.Cap {
 	if err != nil || top.Kind() != media.Video {
 		return wire.Cap{Viewer: x.ticket.Viewer}
 	}
-	return wire.Cap{Viewer: x.ticket.Viewer, Capped: true, Top: top}
+	return wire.Cap{Viewer: x.ticket.Viewer, Capped: true, Top: top.Quick()}
 }
 
 // serveSteering gives a player its cap in two ways: hls.js reads the body, and Shaka the CMSD header.
@@ -63,18 +65,28 @@ func (x *exchange) serveSteering() error {
 	var next wire.Cap
 	top, kilobits, ttl := "", anyBitrate, withoutTicket
 	if x.ticket.text != "" {
-		next = x.cfg.Demand.Steer(x.r.Context(), x.capIn(hls.PathwayParameter), x.ticket.Issued)
+		next = x.cfg.Demand.Steer(x.r.Context(), x.title.ID, x.withRank(x.capIn(hls.PathwayParameter)), x.ticket.Issued)
 		ttl = x.cfg.Demand.PollEvery(x.title, next)
+		if !next.Capped && x.r.URL.Query().Has(hls.PreparedParameter) {
+			ttl = demand.SavedPollEvery
+		}
 	}
 	if next.Capped {
 		x.metrics.capped.Inc()
 		tracks, err := offer.Of(x.title, x.cfg.Encoder, 0)
+		if err == nil {
+			err = tracks.Prepare(x.title, x.cfg.Encoder, x.steeredLadders())
+		}
 		if err != nil {
 			return err
 		}
 		top, kilobits = next.Top.String(), peakUpTo(tracks, next.Top)/1000
 	}
-	x.w.Header().Set("CMSD-Dynamic", fmt.Sprintf(`"wick";mb=%d`, kilobits))
+	advice := fmt.Sprintf(`"wick";mb=%d`, kilobits)
+	if next.Throughput > 0 { // Shaka takes the mean of this and its own estimate, in which wick's waits count
+		advice += fmt.Sprintf(";etp=%d", next.Throughput/1000)
+	}
+	x.w.Header().Set("CMSD-Dynamic", advice)
 	listed := x.r.URL.Query().Has(hls.ListedParameter)
 	x.send(newFile(jsonType, revalidate, hls.SteeringManifest(top, listed, ttl)))
 	return nil
@@ -101,6 +113,9 @@ func peakUpTo(o offer.Offer, top media.Rendition) int {
 func (x *exchange) applyCap() (folder string) {
 	asked, limit := x.title.Plan.Track(x.file.Key.Rendition), x.capIn(hls.TopParameter)
 	top := x.title.Plan.Whole().Track(limit.Top)
+	if form := asked.Rendition.Form(); top != nil && form != media.Quick { // a viewer keeps to its form
+		top = cmp.Or(x.title.Plan.Whole().Track(limit.Top.In(form)), x.title.Plan.CheapestIn(form))
+	}
 	if !limit.Capped || top == nil || asked.Rendition.Kind() != media.Video {
 		return hls.SegmentFolder(asked.Rendition)
 	}

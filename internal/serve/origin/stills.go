@@ -59,8 +59,10 @@ func (x *exchange) serveStills() error {
 		x.redirect(x.lastingFolder() + hls.File{Kind: hls.Thumbnails}.Name())
 	default:
 		rung := tracks.StillsRung()
-		text := stills.TilesOf(tracks.Plan, rung.Variant).WebVTT(func(sheet uint32) string { return hls.StillURL(rung, hls.Sheet, sheet) })
-		x.sendPlaylist(textType, media.Sum(text), func() []byte { return text })
+		text := func() []byte {
+			return stills.TilesOf(tracks.Plan, rung.Variant).WebVTT(func(sheet uint32) string { return hls.StillURL(rung, hls.Sheet, sheet) })
+		}
+		x.sendPlaylist(textType, media.Sum(text()), writerOf(text))
 	}
 	return nil
 }
@@ -104,16 +106,18 @@ func (x *exchange) serveRungsStills() (err error) {
 	if !x.hasStill(rung) {
 		return errNoStill
 	}
-	var text []byte
+	var text func() []byte
 	switch x.file.Kind {
 	case hls.SheetPlaylist:
-		text = hls.Sheets(rung.Tiles())
+		text = func() []byte { return hls.Sheets(rung.Tiles()) }
 	case hls.IFramePlaylist:
-		text = hls.IFrames(&x.title.Plan, x.keys.KeyOf(rung.Rendition, rung.Variant))
+		text = func() []byte {
+			return hls.IFrames(stills.IFramePlan(&x.title.Plan, rung.Variant), x.keys.KeyOf(rung.Rendition, rung.Variant))
+		}
 	default:
 		return x.sendStill(rung)
 	}
-	x.sendPlaylist(playlistType, media.Sum(text), func() []byte { return text })
+	x.sendPlaylist(playlistType, media.Sum(text()), writerOf(text))
 	return nil
 }
 
@@ -124,50 +128,52 @@ func (x *exchange) hasStill(rung stills.Rung) bool {
 	switch x.file.Kind {
 	case hls.IFramePlaylist, hls.IFrame:
 		isEncoded := plan.Source != nil && !plan.Track(rung.Rendition).Copied
-		return isEncoded && index < stills.IFramePlan(plan).Segments()
+		return isEncoded && index < stills.IFramePlan(plan, rung.Variant).Segments()
 	case hls.Poster:
 		return x.keys == nil && index < plan.Frames
 	case hls.SmallPoster:
 		return index < plan.Frames
 	}
-	return index < rung.Tiles().Sheets()
+	return rung.Tiles().Has(index)
 }
 
 func (x *exchange) sendStill(rung stills.Rung) error {
-	still, err := x.makeStill(rung)
+	still, err := x.makeStill(rung, x.arrived)
 	if err := cmp.Or(x.permitAgain(false), refusalOfStill(err)); err != nil {
 		return err
 	}
-	if x.file.Kind != hls.IFrame {
-		x.send(newFile(jpegType, immutable, still))
-		return nil
+	contentType := jpegType
+	if x.file.Kind == hls.IFrame {
+		contentType = mp4Types[media.Video]
 	}
-	sent, err := x.encrypt(buffer.Of(still))
-	if err != nil {
-		return err
-	}
-	x.send(newFile(mp4Types[media.Video], immutable, sent.Bytes()))
+	x.sendRemade(contentType, immutable, still, func() (*buffer.Buffer, error) { return x.makeStill(rung, time.Now()) })
 	return nil
 }
 
-func (x *exchange) makeStill(rung stills.Rung) ([]byte, error) {
-	ctx, cancel := context.WithDeadline(x.r.Context(), x.arrived.Add(stillWait))
+// makeStill gives the bytes that are sent, within stillWait of the time at which they were asked for.
+func (x *exchange) makeStill(rung stills.Rung, asked time.Time) (*buffer.Buffer, error) {
+	ctx, cancel := context.WithDeadline(x.r.Context(), asked.Add(stillWait))
 	defer cancel()
 	leave, err := x.stillsInLine.take(ctx, x.cfg.Limits.viewer(x.r), x.file, 1)
 	if err != nil {
 		return nil, err
 	}
 	defer leave()
-	index := x.file.Key.Index
-	switch x.file.Kind {
+	var still []byte
+	switch index := x.file.Key.Index; x.file.Kind {
 	case hls.Sheet:
-		return x.cfg.Stills.Sheet(ctx, rung, index)
+		still, err = x.cfg.Stills.Sheet(ctx, rung, index)
 	case hls.IFrame:
-		return x.cfg.Stills.IFrame(ctx, rung, index)
+		still, err = x.cfg.Stills.IFrame(ctx, rung, index)
+		if err == nil {
+			return x.encrypt(buffer.Of(still))
+		}
 	case hls.Poster:
-		return x.cfg.Stills.Poster(ctx, rung, index, image.Pt(rung.Variant.Width, rung.Variant.Height))
+		still, err = x.cfg.Stills.Poster(ctx, rung, index, image.Pt(rung.Variant.Width, rung.Variant.Height))
+	default:
+		still, err = x.cfg.Stills.Poster(ctx, rung, index, rung.Tiles().Size)
 	}
-	return x.cfg.Stills.Poster(ctx, rung, index, rung.Tiles().Size)
+	return buffer.Of(still), err
 }
 
 func refusalOfStill(err error) error {

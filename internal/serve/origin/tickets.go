@@ -2,10 +2,10 @@ package origin
 
 import (
 	"cmp"
+	"context"
 	"strings"
 	"time"
 
-	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/dispatch/wire"
 	"github.com/wick-cluster/wick/internal/media"
 	"github.com/wick-cluster/wick/internal/serve/demand"
@@ -36,23 +36,39 @@ func (x *exchange) ranksLast() bool {
 
 // admit asks whether a new viewer may begin, and gives the tiers of its ladder. The viewer
 // also gets a ticket, unless the cluster has no key for those yet.
-func (x *exchange) admit() (tiers int, err error) {
-	var visitor demand.Visitor
+func (x *exchange) admit(prepared bool) (tiers int, err error) {
+	visitor := demand.Visitor{Unsteered: x.file.Kind == hls.Manifest, Prepared: prepared}
+	visitor.LeastRungs, visitor.LowPriority = x.leastTiers(), x.terms.LowPriority
 	key := ticket.Key(x.cfg.Ledger.TicketKey())
 	if key != nil {
 		had := x.returningTicket()
-		visitor = demand.Visitor{Viewer: cmp.Or(had.Viewer, ticket.NewViewer()), Had: had.Tiers}
+		visitor.Viewer, visitor.Had = cmp.Or(had.Viewer, ticket.NewViewer()), had.Tiers
 	}
-	verdict := x.cfg.Demand.Admit(x.r.Context(), x.title, visitor)
+	if visitor.Had < visitor.LeastRungs { // it was admitted under another URL
+		visitor.Had = 0
+	}
+	ctx := x.r.Context()
+	if visitor.Had == 0 { // one who returns may be watching, and is promised no answer in time
+		// The line has a limit of its own, but knows nothing of the time that the request has spent waiting for a read lease.
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithDeadline(ctx, x.arrived.Add(demand.RefuseAfter))
+		defer cancel()
+	}
+	verdict := x.cfg.Demand.Admit(ctx, x.title, visitor)
 	switch verdict.Refusal {
 	case wire.Admitted:
 	case wire.NoRoom:
 		return 0, errNoRoom
+	case wire.LogIsFull:
+		return 0, errLogIsFull
 	case wire.NoSource:
 		return 0, errNoSource
 	case wire.NoVerdict:
 		return 0, errNoMajority
 	default:
+		return 0, errNoSlots
+	}
+	if verdict.Rungs < visitor.LeastRungs { // a coordinator of version 9 knows no floor
 		return 0, errNoSlots
 	}
 	tiers, admitted := verdict.Rungs, x.metrics.admitted[verdict.Rungs-1]
@@ -62,7 +78,7 @@ func (x *exchange) admit() (tiers int, err error) {
 	admitted.Inc()
 	if key != nil {
 		t := ticket.Ticket{Viewer: visitor.Viewer, Tiers: verdict.Rungs, Issued: x.arrived}
-		if verdict.Delayed && x.cfg.Ledger.Has(member.Version8) {
+		if verdict.Delayed {
 			t.Delayed = time.Since(x.arrived)
 		}
 		x.ticket = signedTicket{t, key.Sign(t, x.title.ID)}
@@ -86,14 +102,15 @@ func (x *exchange) serveMediaPlaylist() error {
 	}
 	timeline := hls.TimelineOf(&x.title.Plan, x.file.Key.Rendition).EncryptedWith(key)
 	if !x.file.Ticketed {
-		x.sendPlaylist(playlistType, timeline, timeline.Playlist)
+		x.sendPlaylist(playlistType, timeline, func(to []byte) []byte { return timeline.AppendPlaylist(to, "", "") })
 		return nil
 	}
 	if x.ticket.text != "" {
 		x.cfg.Demand.Opens(demand.Request{Title: x.title, Key: x.file.Key, Viewer: x.ticket.Viewer})
 		x.guessChosenRung()
 	}
-	x.sendViewersPlaylist(playlistType, timeline.ViewersPlaylist(folder, offer.Query(x.ticket.text)))
+	write := func(to []byte) []byte { return timeline.AppendPlaylist(to, folder, offer.Query(x.ticket.text)) }
+	x.sendViewersPlaylist(playlistType, write, hls.Gzip)
 	return nil
 }
 

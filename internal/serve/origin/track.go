@@ -20,6 +20,9 @@ func (x *exchange) findFile() error {
 	if track == nil {
 		return errNoTrack
 	}
+	if err := x.checkPrepared(track.Rendition); err != nil {
+		return err
+	}
 	if x.byNumber {
 		x.title = x.title.OfTrack(track.Rendition)
 		x.file.Key.Title = x.title.ID

@@ -31,12 +31,16 @@ func TestUnsavedBytesAreMarkedAndKeptFromCaches(t *testing.T) {
 	inWorld(t, func(t *testing.T, w *world) {
 		w.unsaved = unsaved(bodyOf(segment(3)))
 		for _, holders := range [][]member.ID{nil, {1, 2}} {
+			cause := "disks-full"
 			if holders != nil {
-				w.unsaved.Bytes, w.unsaved.Record.Holders = nil, holders
+				w.unsaved.Bytes, w.unsaved.Record.Holders, w.unsaved.LateBy = nil, holders, 1250*time.Millisecond
+				cause = "commit-late=1250"
 			}
 			reply := w.get(third)
 			requireWhole(t, reply)
 			requireUnsaved(t, reply)
+			require.Equal(t, cause, reply.Header().Get("X-Wick-Unsaved"))
+			require.Equal(t, holders != nil, reply.Header().Get("X-Wick-Copies") == "2")
 			require.Equal(t, bodyOf(segment(3)), reply.Body.Bytes())
 			requireUnsaved(t, w.get(third, "Range", "bytes=5-9"))
 		}
@@ -54,6 +58,16 @@ func TestARecordThatComesMeanwhileDecidesOverUnsavedBytes(t *testing.T) {
 			require.Empty(t, reply.Header().Get("X-Wick-Saved"))
 		})
 	}
+}
+
+func TestUnsavedBytesOfAPrunedSegmentMustHaveItsHash(t *testing.T) {
+	inWorld(t, func(t *testing.T, w *world) {
+		w.pruned = ledger.Record{Digest: media.Sum(bodyOf(segment(3))), Facts: ledger.Facts{Pruned: true}}
+		w.unsaved = unsaved([]byte("other bytes"))
+		requireRefusal(t, http.StatusServiceUnavailable, w.get(third))
+		w.unsaved = unsaved(bodyOf(segment(3)))
+		require.Equal(t, bodyOf(segment(3)), w.get(third).Body.Bytes())
+	})
 }
 
 func TestUnsavedBytesNeedTheReadLeaseAndATitleThatStillPlays(t *testing.T) {

@@ -2,7 +2,7 @@
 //
 // The signature is a prefix of the path, /s/{grant}/titles/{id}/…, and covers the whole title.
 // Playlists use relative URLs, so players carry it to every segment and the playlists stay as they
-// are. It names no viewer and its expiry is rounded, so viewers share URLs and a cache can work.
+// are. Unless it names a subject, viewers share it, since its expiry is rounded. So a plain cache can work.
 package signing
 
 import (
@@ -31,6 +31,9 @@ var (
 	ErrInvalid    = errors.New("the URL's signature is not valid")
 	ErrExpired    = errors.New("the URL has expired")
 	ErrUnknownKey = errors.New("the URL's signing key is unknown or retired")
+	ErrRevoked    = errors.New("the token that signed the URL was revoked")
+
+	ErrSubjectRevoked = errors.New("the account's URLs were revoked after this one was signed")
 )
 
 // Grant is what a signed path says: that a title, in any revision, may be played until some time.

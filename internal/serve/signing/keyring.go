@@ -29,9 +29,9 @@ const firstKey KeyID = "00000000"
 
 const localKey KeyID = "ffffffff"
 
-func (id KeyID) valid() bool {
-	return len(id) == len(firstKey) && strings.Trim(string(id), "0123456789abcdef") == ""
-}
+func (id KeyID) valid() bool { return len(id) == len(firstKey) && isHex(string(id)) }
+
+func isHex(text string) bool { return strings.Trim(text, "0123456789abcdef") == "" }
 
 func (id KeyID) purpose() string { return "URL signing key " + string(id) }
 
@@ -47,9 +47,20 @@ type Key struct {
 // revoked is the time of retirement that no clock has a say in.
 var revoked = time.Unix(0, 0).UTC()
 
-func (k Key) retired(now time.Time) bool {
-	expired := !k.Retires.IsZero() && !now.Before(k.Retires)
-	return k.Retires.Equal(revoked) || expired
+func (k Key) retired(now time.Time) bool { return hasEnded(k.Retires, now) }
+
+// retirement is when a grace that begins now ends.
+func retirement(now time.Time, grace time.Duration) time.Time {
+	if grace == 0 {
+		return revoked
+	}
+	return now.Add(grace).UTC()
+}
+
+// hasEnded takes the zero time for no end.
+func hasEnded(end, now time.Time) bool {
+	expired := !end.IsZero() && !now.Before(end)
+	return end.Equal(revoked) || expired
 }
 
 // rotation is a key's setting. Each
@@ -145,6 +156,10 @@ func (ring Keyring) Sign(title media.TitleID, expires time.Time) string {
 	return ring.SignWith(Terms{}, title, expires)
 }
 
+func (k Key) signed(grant Grant, prefix string) bool {
+	return k.ID == grant.Key && k.Secret != nil && subtle.ConstantTimeCompare([]byte(prefix), []byte(grant.prefix(k.Secret))) == 1
+}
+
 // Check returns the file that a signed path names, and the time until which it may be served.
 func (ring Keyring) Check(path string, now time.Time) (hls.File, time.Time, error) {
 	grant, prefix, file, ok := parse(path)
@@ -158,7 +173,7 @@ func (ring Keyring) Check(path string, now time.Time) (hls.File, time.Time, erro
 	for _, key := range ring { // an id has a key under each of the cluster's secrets
 		switch {
 		case key.ID != grant.Key || key.retired(now) || key.Secret == nil:
-		case subtle.ConstantTimeCompare([]byte(prefix), []byte(grant.prefix(key.Secret))) != 1:
+		case !key.signed(grant, prefix):
 			err = ErrInvalid
 		case key.retired(grant.Expires):
 			return file, key.Retires, nil

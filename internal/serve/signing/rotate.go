@@ -26,19 +26,10 @@ func (ring Keyring) Rotate(now time.Time, grace time.Duration, others ...Other) 
 	return []ledger.Setting{key.setting()}
 }
 
-// RotateDerived is Rotate for a cluster that still has nodes of release 0.4, which derive every key.
-func (ring Keyring) RotateDerived(now time.Time, grace time.Duration) []ledger.Setting {
-	return []ledger.Setting{ring.next(now, grace).setting()}
-}
-
 func (ring Keyring) next(now time.Time, grace time.Duration) Key {
-	retires := now.Add(grace).UTC()
-	if grace == 0 {
-		retires = revoked
-	}
 	return Key{
 		ID:       KeyID(hex.EncodeToString(randomBytes(len(firstKey) / 2))),
-		rotation: rotation{Version: rotationVersion, Serial: ring[0].rotation.Serial + 1, RetiresOlder: retires, Made: now.UTC()},
+		rotation: rotation{Version: rotationVersion, Serial: ring[0].rotation.Serial + 1, RetiresOlder: retirement(now, grace), Made: now.UTC()},
 	}
 }
 

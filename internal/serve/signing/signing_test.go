@@ -24,7 +24,7 @@ func derive(purpose string) []byte {
 type cluster struct {
 	t      testing.TB
 	ledger *ledger.Ledger
-	keys   func() (Keyring, error)
+	keys   func() (Verifier, error)
 }
 
 func newCluster(t testing.TB) cluster {
@@ -33,9 +33,9 @@ func newCluster(t testing.TB) cluster {
 }
 
 func (c cluster) ring() Keyring {
-	ring, err := c.keys()
+	verifier, err := c.keys()
 	require.NoError(c.t, err)
-	return ring
+	return verifier.Keyring
 }
 
 func (c cluster) commit(settings []ledger.Setting) {
@@ -48,7 +48,7 @@ func (c cluster) check(path string, now time.Time) error {
 	return err
 }
 
-// The expected path was computed with openssl, by the recipe in docs/http.md.
+// The expected path was computed with openssl, by the recipe in docs/viewers/http.md.
 func TestFormatIsTheDocumentedOne(t *testing.T) {
 	ring := Keyring{{ID: "00c0ffee", Secret: []byte{1, 2, 3, 4}}}
 	require.Equal(t, "/s/v1.00c0ffee.1893499200.R1LDDPOuO_Zb1Nez75D3Ew/titles/t1/master.m3u8", ring.Sign("t1", noon))
@@ -177,11 +177,30 @@ func TestUnreadableSettingAdmitsNobody(t *testing.T) {
 	require.ErrorContains(t, err, "signing/0000000a")
 }
 
+func TestTheEarliestRevocationOfATokenEndsItsURLs(t *testing.T) {
+	const id TokenID = "0123456789abcdef"
+	c := newCluster(t)
+	terms := Terms{Preview: true, MaxHeight: 720, Token: id}
+	path := c.ring().SignWith(terms, "t1", noon.Add(6*time.Hour))
+	require.Equal(t, terms, TermsOf(path))
+	require.ErrorIs(t, c.check(strings.Replace(path, "-by"+string(id), "", 1), noon), ErrInvalid)
+
+	for _, step := range []struct{ grace, lasts time.Duration }{{9 * time.Hour, 6 * time.Hour}, {time.Hour, time.Hour}, {2 * time.Hour, time.Hour}} {
+		c.commit([]ledger.Setting{RevokeToken(id, noon, step.grace)})
+		verifier, err := c.keys()
+		require.NoError(t, err)
+		_, until, err := verifier.Check(path, noon)
+		require.NoError(t, err)
+		require.Equal(t, step.lasts, until.Sub(noon))
+	}
+}
+
 func FuzzOnlySignedPrefixesPass(f *testing.F) {
 	ring := newCluster(f).ring()
 	signed := ring.Sign("t1", noon.Add(time.Hour))
 	f.Add(signed)
 	f.Add(strings.Replace(signed, ".18", ".018", 1))
+	f.Add(strings.Replace(signed, "v1", "v1-720p-by0123456789abcdef", 1))
 	f.Add("/s/v1.00000000.-1./titles/t1/360p/0.m4s")
 	f.Fuzz(func(t *testing.T, path string) {
 		if _, _, err := ring.Check(path, noon); err == nil {

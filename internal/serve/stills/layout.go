@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"image"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/wick-cluster/wick/internal/media"
@@ -26,7 +27,8 @@ var thumbnailBox = image.Pt(320, 180)
 
 // Tiles is how a title is divided into thumbnails.
 type Tiles struct {
-	plan *media.Plan
+	plan   *media.Plan
+	breaks []uint32
 	// Size is that of one thumbnail, and Interval the time that it stands for.
 	Size     image.Point
 	Interval time.Duration
@@ -34,7 +36,7 @@ type Tiles struct {
 
 // TilesOf lays out the thumbnails that are made from a rung.
 func TilesOf(plan *media.Plan, rung media.Variant) Tiles {
-	t := Tiles{plan: plan, Interval: 10 * time.Second}
+	t := Tiles{plan: plan, breaks: breaksOf(plan, rung), Interval: 10 * time.Second}
 	switch {
 	case plan.Length() <= 2*time.Minute:
 		t.Interval = 2 * time.Second
@@ -52,17 +54,39 @@ func even(n int) int { return max(2, n+n%2) }
 // Count is that of the title's thumbnails.
 func (t Tiles) Count() int { return int((t.plan.Length() + t.Interval - 1) / t.Interval) }
 
-// Sheets counts the images that hold them.
-func (t Tiles) Sheets() uint32 { return uint32((t.Count() + PerSheet - 1) / PerSheet) }
+// evenSheets counts the images that hold them.
+func (t Tiles) evenSheets() uint32 { return uint32((t.Count() + PerSheet - 1) / PerSheet) }
 
 // SheetSize is the same for all sheets. The last may be partly black.
 func (t Tiles) SheetSize() image.Point { return image.Pt(Columns*t.Size.X, Rows*t.Size.Y) }
 
-// SheetTime is the time that a sheet stands for.
-func (t Tiles) SheetTime(sheet uint32) time.Duration {
-	whole := PerSheet * t.Interval
-	return min(whole, t.plan.Length()-time.Duration(sheet)*whole)
+// Entry is a sheet's place in an HLS playlist.
+type Entry struct {
+	Sheet         uint32
+	Start, Length time.Duration
+	AfterBreak    bool
 }
+
+// Entries lists the sheets for HLS, where a stitcher can put an advertisement only between two. DASH and WebVTT need
+// evenly spaced thumbnails. So from the first ad break on HLS has sheets of its own, which are numbered after those.
+func (t Tiles) Entries() (entries []Entry) {
+	var from, sheet uint32
+	for n, to := range append(slices.Clip(t.breaks), t.plan.Frames) {
+		first, end := t.plan.Time(from), t.plan.Time(to)
+		if from > 0 {
+			sheet = max(sheet, t.evenSheets())
+		}
+		for at := first; at < end; at += PerSheet * t.Interval {
+			entries = append(entries, Entry{sheet, at, min(PerSheet*t.Interval, end-at), n > 0 && at == first})
+			sheet++
+		}
+		from = to
+	}
+	return entries
+}
+
+// Has reports whether any list names a sheet.
+func (t Tiles) Has(sheet uint32) bool { return len(t.frames(sheet)) > 0 }
 
 // Bandwidth is nominal, at two bits a pixel.
 func (t Tiles) Bandwidth() int { return 2*t.Size.X*t.Size.Y/int(t.Interval/time.Second) + 1 }
@@ -75,9 +99,17 @@ func (t Tiles) place(n int) image.Rectangle {
 
 // frames gives the middle frame of each of a sheet's intervals.
 func (t Tiles) frames(sheet uint32) (frames []uint32) {
-	first := int(sheet) * PerSheet
-	for n := first; n < min(first+PerSheet, t.Count()); n++ {
-		frames = append(frames, FrameAt(t.plan, time.Duration(n)*t.Interval+t.Interval/2))
+	start, end := time.Duration(sheet)*PerSheet*t.Interval, t.plan.Length()
+	if sheet >= t.evenSheets() {
+		entries := t.Entries()
+		i := slices.IndexFunc(entries, func(e Entry) bool { return e.Sheet == sheet })
+		if i < 0 {
+			return nil
+		}
+		start, end = entries[i].Start, entries[i].Start+entries[i].Length
+	}
+	for at := start; at < end && len(frames) < PerSheet; at += t.Interval {
+		frames = append(frames, FrameAt(t.plan, at+t.Interval/2))
 	}
 	return frames
 }
@@ -103,11 +135,3 @@ func (t Tiles) WebVTT(urlOf func(sheet uint32) string) []byte {
 func timestamp(d time.Duration) string {
 	return fmt.Sprintf("%02d:%02d:%02d.%03d", d/time.Hour, d/time.Minute%60, d/time.Second%60, d/time.Millisecond%1000)
 }
-
-// IFramePlan is a title's timeline with one I-frame, in a file of its own, for each segment.
-func IFramePlan(plan *media.Plan) *media.Plan {
-	return &media.Plan{Timescale: plan.Timescale, FrameTicks: plan.FrameTicks, Frames: plan.Frames, SegmentFrames: plan.PartFrames}
-}
-
-// IFrameBandwidth is the peak that a rung's I-frames keep to.
-func IFrameBandwidth(rung media.Variant) int { return rung.Bandwidth / 4 }

@@ -119,12 +119,10 @@ func makePoster(ctx context.Context, encoder encode.StillMaker, wanted encode.St
 }
 
 func makeIFrame(ctx context.Context, encoder encode.StillMaker, wanted encode.Stills, r Rung, index uint32) ([]byte, error) {
-	const boxes = 256 // with those of encryption
-	plan := IFramePlan(&r.Track.Plan)
+	plan := IFramePlan(&r.Track.Plan, r.Variant)
 	span := plan.Segment(index)
-	maxBytes := IFrameBandwidth(r.Variant)*int(plan.Time(plan.SegmentFrames).Milliseconds())/8000 - boxes
 	wanted.Frames = []uint32{span.First}
-	pictures, err := encoder.IFrames(ctx, wanted, maxBytes)
+	pictures, err := encoder.IFrames(ctx, wanted, iFrameBytes(plan, r.Variant, index))
 	if err != nil {
 		return nil, err
 	}

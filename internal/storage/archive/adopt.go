@@ -32,7 +32,7 @@ func (a *Archive) Adopt(ctx context.Context, key media.Key, record ledger.Record
 
 // awaitWritable gives a new cluster the moment that it needs to list its folder.
 func (a *Archive) awaitWritable(ctx context.Context) error {
-	if a.cfg.Location == "" {
+	if a.location() == "" {
 		return errNoFolder
 	}
 	ctx, cancel := context.WithTimeout(ctx, longestSilence)

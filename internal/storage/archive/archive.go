@@ -26,6 +26,7 @@ import (
 	"github.com/wick-cluster/wick/internal/cluster/peer"
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/media"
+	"github.com/wick-cluster/wick/internal/saved"
 	"github.com/wick-cluster/wick/internal/storage/disk"
 )
 
@@ -40,7 +41,7 @@ const (
 
 var (
 	errDeleted    = errors.New("the title was deleted")
-	errNoLocation = errors.New("the node has no --archive")
+	errNoLocation = errors.New("the node has no archive")
 	probe         = []byte("wick\n")
 )
 
@@ -53,8 +54,9 @@ type Ledger interface {
 
 // Config describes one node's use of the archive.
 type Config struct {
-	// Location is the operator's s3://BUCKET/PREFIX. Without it the node evicts nothing, and still reads.
-	Location string
+	// Location gives the operator's s3://BUCKET/PREFIX, which may change at any time. Without one the node evicts
+	// nothing, and still reads.
+	Location func() string
 	// Mark tells the cluster's folders from all others.
 	Mark string
 	// History may be asked once the node has caught up.
@@ -71,14 +73,18 @@ type Config struct {
 // Archive is safe for concurrent use.
 type Archive struct {
 	cfg     Config
-	stem    string // begins the folder of each of this cluster's histories
 	log     *slog.Logger
 	client  func() (*minio.Client, error)
 	fault   atomic.Pointer[string]
 	unread  atomic.Pointer[failedRead] // the last, in an earlier folder
 	uploads *uploads
 	recalls chan disk.Copy
-	uses    *uses
+
+	loadedUses func() *uses
+	arrivals   arrivals
+	uploader   atomic.Pointer[Uploader]
+
+	conditions conditions
 
 	written, read prometheus.Counter
 }
@@ -108,42 +114,60 @@ func untilConnected(connect func() (*minio.Client, error)) func() (*minio.Client
 
 // New starts to answer other nodes.
 func New(cfg Config) *Archive {
-	if cfg.Location != "" {
-		cfg.Location = strings.TrimRight(cfg.Location, "/") + "/"
-	}
 	auto := promauto.With(cfg.Metrics)
 	moved := auto.NewCounterVec(prometheus.CounterOpts{
 		Name: "wick_archive_bytes_total", Help: "Bytes of segments written to the archive, and read from it.",
 	}, []string{"direction"})
 	a := &Archive{
 		cfg: cfg, log: cmp.Or(cfg.Log, slog.New(slog.DiscardHandler)), client: untilConnected(cfg.Connect), uploads: loadUploads(cfg.Store),
-		recalls: make(chan disk.Copy, maxRecalls), written: moved.WithLabelValues("written"), read: moved.WithLabelValues("read"),
+		conditions: conditions{turn: make(chan struct{}, 1)},
+		recalls:    make(chan disk.Copy, maxRecalls), written: moved.WithLabelValues("written"), read: moved.WithLabelValues("read"),
 	}
-	if cfg.Location != "" {
-		a.stem = cfg.Location + cfg.Mark + "-"
-		a.uses = loadUses(cfg.Store)
-	}
+	a.loadedUses = sync.OnceValue(func() *uses { return loadUses(cfg.Store) })
+	a.uses() // the note is read now, and not for the first viewer
 	flag := func(name, help string, is func() bool) {
 		auto.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 { return map[bool]float64{true: 1}[is()] })
 	}
-	flag("wick_archive_writable", "1 while this node can evict to the archive.", a.Writable)
+	flag("wick_archive_writable", "1 while this node can write to the archive.", a.Writable)
 	flag("wick_archive_fault", "1 while the archive fails for this node.", func() bool { return a.fault.Load() != nil })
 	peer.HandleCall(cfg.Net, idlePath, a.serveIdle)
+	peer.HandleCall(cfg.Net, uploadPath, a.serveUpload)
 	return a
+}
+
+// location ends in a slash, or is empty.
+func (a *Archive) location() string {
+	if a.cfg.Location == nil {
+		return ""
+	}
+	if given := a.cfg.Location(); given != "" {
+		return strings.TrimRight(given, "/") + "/"
+	}
+	return ""
+}
+
+// stem begins the folder of each of this cluster's histories, or is empty.
+func (a *Archive) stem() string {
+	if location := a.location(); location != "" {
+		return location + a.cfg.Mark + "-"
+	}
+	return ""
 }
 
 // Folder is where this node writes, or empty.
 func (a *Archive) Folder() string {
-	if a.cfg.Location == "" {
+	stem := a.stem()
+	if stem == "" {
 		return ""
 	}
-	return a.stem + a.cfg.History().String() + "/"
+	return stem + a.cfg.History().String() + "/"
 }
 
 // Owns reports whether some history of this cluster made a folder, in the location that the operator gave this node.
 func (a *Archive) Owns(folder string) bool {
-	name, ok := strings.CutPrefix(folder, a.stem)
-	return ok && a.cfg.Location != "" && strings.Count(name, "/") == 1
+	stem := a.stem()
+	name, ok := strings.CutPrefix(folder, stem)
+	return ok && stem != "" && strings.Count(name, "/") == 1
 }
 
 // InUse reports whether some node may write to a folder, in whichever location.
@@ -154,11 +178,11 @@ func (a *Archive) InUse(folder string) bool {
 // Unlisted stands for this node's location while the ledger lacks its folder, or else is nil. Until
 // then nobody has looked there for what a lost ledger left.
 func (a *Archive) Unlisted() *ledger.Archive {
-	if a.cfg.Location == "" || slices.Contains(a.folders(), a.Folder()) {
+	if a.location() == "" || slices.Contains(a.folders(), a.Folder()) {
 		return nil
 	}
 	_, fault := a.State()
-	return &ledger.Archive{Folder: a.cfg.Location, Left: ledger.Remains{Reason: fault}}
+	return &ledger.Archive{Folder: a.location(), Left: ledger.Remains{Reason: fault}}
 }
 
 // State says whether this node evicts, and why the archive fails if it does.
@@ -166,12 +190,18 @@ func (a *Archive) State() (evicts bool, fault string) {
 	if f := a.fault.Load(); f != nil {
 		fault = *f
 	}
-	return a.cfg.Location != "", fault
+	return a.location() != "", fault
+}
+
+// Reach is State, as a record needs it.
+func (a *Archive) Reach() saved.ArchiveState {
+	evicts, fault := a.State()
+	return saved.ArchiveState{IsWritten: evicts, Fails: fault != ""}
 }
 
 // Writable reports whether the bucket seems to work, and every node can learn of this node's folder.
 func (a *Archive) Writable() bool {
-	return a.cfg.Location != "" && a.fault.Load() == nil && slices.Contains(a.folders(), a.Folder())
+	return a.location() != "" && a.fault.Load() == nil && slices.Contains(a.folders(), a.Folder())
 }
 
 // folders puts this node's own first.
@@ -244,23 +274,46 @@ func (a *Archive) getFrom(ctx context.Context, folders []string, c disk.Copy, si
 
 // Put returns nil once the bucket has given the segment back with the right hash.
 func (a *Archive) Put(ctx context.Context, c disk.Copy, body []byte) error {
-	a.uploads.gate.RLock()
-	defer a.uploads.gate.RUnlock()
+	return a.put(ctx, c, upload{body: body})
+}
+
+// put fills in the rest of an upload.
+func (a *Archive) put(ctx context.Context, c disk.Copy, u upload) (err error) {
+	if err := a.uploads.gate.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer a.uploads.gate.Release(1)
 	if a.cfg.Ledger.Deleted(c.Key.Title) {
 		return errDeleted
 	}
-	metadata := map[string]string{}
-	if title, known, _ := a.cfg.Ledger.Title(c.Key.Title); known && !c.Key.Title.Hashed() { // or only a record would lead to the object
-		metadata[labelField] = string(ledger.LabelOf(title.Plan))
+	folder := a.Folder()
+	if !slices.Contains(a.folders(), folder) { // the location has just changed, and no other node would look there yet
+		return errNoFolder
 	}
-	end := a.beginUpload(c.Key.Title)
-	defer end()
-	_, err := a.upload(ctx, objectOf(a.Folder(), c), body, c.Digest, metadata, func() { a.uploads.gotNoAnswer(c.Key.Title) })
+	u.digest, u.metadata = c.Digest, map[string]string{}
+	if title, known, _ := a.cfg.Ledger.Title(c.Key.Title); known && !c.Key.Title.Hashed() { // or only a record would lead to the object
+		u.metadata[labelField] = string(ledger.LabelOf(title.Plan))
+	}
+	u.fenced, err = a.honoursConditions(ctx)
+	if err == nil && !u.fenced {
+		end := a.beginUpload(c.Key.Title)
+		if u.isSpare { // there is one for every save, so Probe writes their ends down, many at a time
+			end = func() { a.uploads.count(c.Key.Title, -1) }
+		}
+		defer end()
+		u.unanswered = func() { a.uploads.gotNoAnswer(c.Key.Title) }
+	}
+	if err == nil {
+		_, err = a.upload(ctx, objectOf(folder, c), u)
+	}
+	if errors.Is(err, errThere) {
+		return nil
+	}
 	if err != nil {
 		a.report(ctx, err)
 		return fmt.Errorf("archive %s: %w", c.Key, err)
 	}
-	a.written.Add(float64(len(body)))
+	a.written.Add(float64(len(u.body)))
 	return nil
 }
 
@@ -275,14 +328,20 @@ func (a *Archive) Recall(c disk.Copy) {
 // Recalls gives the segments that were passed to Recall.
 func (a *Archive) Recalls() <-chan disk.Copy { return a.recalls }
 
-// Probe keeps State true until ctx ends, so that a wrong key shows long before the disks are full.
+// Probe keeps State true until ctx ends, so that a wrong key shows long before the disks are full. It also
+// takes the uploads that have ended out of the note.
 func (a *Archive) Probe(ctx context.Context) {
 	tick := time.NewTicker(probeEvery)
 	defer tick.Stop()
+	defer a.noteUploads()
 	for n := 0; ; {
+		a.noteUploads()
 		switch {
 		case len(a.folders()) == 0:
-		case a.cfg.Location == "":
+			if a.location() == "" { // a mistyped one may have been taken back
+				a.report(ctx, nil)
+			}
+		case a.location() == "":
 			_, err := a.client()
 			a.report(ctx, err)
 		case slices.Contains(a.folders(), a.Folder()):
@@ -301,7 +360,7 @@ func (a *Archive) Probe(ctx context.Context) {
 
 // Try writes to this node's folder and reads that back.
 func (a *Archive) Try(ctx context.Context) error {
-	if a.cfg.Location == "" {
+	if a.location() == "" {
 		return errNoLocation
 	}
 	_, err := a.probeIn(ctx, a.Folder())
@@ -312,11 +371,11 @@ func (a *Archive) Try(ctx context.Context) error {
 // probeIn writes an object to a folder and reads it back. It gives the object's version, if the bucket named one.
 func (a *Archive) probeIn(ctx context.Context, folder string) (version string, err error) {
 	location := folder + probes + a.cfg.Net.Self().String()
-	version, err = a.upload(ctx, location, probe, media.Sum(probe), nil, func() {})
-	if client, name, key, _ := a.locate(location); version != "" { // or the versions would pile up
+	version, err = a.upload(ctx, location, upload{body: probe, digest: media.Sum(probe), unanswered: func() {}})
+	if object, _ := a.objectAt(location); version != "" { // or the versions would pile up
 		ctx, cancel := context.WithTimeout(ctx, leastTimeout)
 		defer cancel()
-		_ = client.RemoveObject(ctx, name, key, minio.RemoveObjectOptions{VersionID: version}) // the keys need not allow it
+		object.remove(ctx, version)
 	}
 	return version, err
 }
@@ -326,7 +385,7 @@ func (a *Archive) report(ctx context.Context, err error) {
 	case ctx.Err() != nil:
 	case err != nil:
 		if a.fault.Swap(new(err.Error())) == nil {
-			a.log.Error("the archive fails, so nothing is evicted", "error", err)
+			a.log.Error("the archive fails, so nothing is uploaded or evicted", "error", err)
 		}
 	case a.fault.Swap(nil) != nil:
 		a.log.Info("the archive works again")

@@ -124,10 +124,10 @@ func (a *Archive) Names(ctx context.Context, folder ledger.Archive) (names []med
 
 // Folders lists the folders that the histories of this cluster have in this node's location.
 func (a *Archive) Folders(ctx context.Context) (folders []string, err error) {
-	if a.cfg.Location == "" {
+	if a.location() == "" {
 		return nil, nil
 	}
-	v, end := a.visit(ctx, ledger.Archive{Folder: a.stem})
+	v, end := a.visit(ctx, ledger.Archive{Folder: a.stem()})
 	defer end()
 	for found := range v.list(minio.ListObjectsOptions{Prefix: v.key}, &err) {
 		if folder := bucket.Scheme + v.bucket + "/" + found.Key; strings.HasSuffix(folder, "/") && a.Owns(folder) {

@@ -63,8 +63,7 @@ func TestAGatewaysOwn404DoesNotCountAsAnErasure(t *testing.T) {
 	earlier := ledger.Archive{Folder: "s3://" + buckettest.Bucket + "/earlier/"}
 	for _, folder := range []ledger.Archive{earlier, {Folder: "s3://another-bucket/earlier/"}} {
 		a := New(Config{History: func() member.History { return 1 }, Connect: front.Connect, Net: peertest.New(t, 1).Net(1)})
-		a.cfg.Location = "s3://" + buckettest.Bucket + "/present" // which New would want a disk for
-		a.stem = a.cfg.Location + "/"
+		a.cfg.Location = func() string { return "s3://" + buckettest.Bucket + "/present" } // which New would want a disk for
 		front.Fail(buckettest.Unrouted)
 		require.NoError(t, a.Try(t.Context()))
 		require.NotEmpty(t, a.Erase(t.Context(), folder, []Erasure{{ID: "film"}}).Reason, folder.Folder)

@@ -81,20 +81,29 @@ func (u *uses) set(t tag, at moment) {
 	}
 }
 
+// uses is nil while the node evicts nothing, which saves the memory.
+func (a *Archive) uses() *uses {
+	if a.location() == "" {
+		return nil
+	}
+	return a.loadedUses()
+}
+
 // Used says that this node has stored its copy, or read it for a viewer.
-func (a *Archive) Used(c disk.Copy) { a.uses.set(tagOf(c), now()) }
+func (a *Archive) Used(c disk.Copy) { a.uses().set(tagOf(c), now()) }
 
 // Forget says that a copy has left this node.
-func (a *Archive) Forget(c disk.Copy) { a.uses.set(tagOf(c), 0) }
+func (a *Archive) Forget(c disk.Copy) { a.uses().set(tagOf(c), 0) }
 
 // KeepUses writes down when the copies were last used, now and then and when ctx ends.
 func (a *Archive) KeepUses(ctx context.Context) {
-	for running := a.uses != nil; running; {
+	for running := true; running; {
 		running = sleep.For(ctx, saveEvery)
-		if a.cfg.Store.Stalled() {
+		used := a.uses()
+		if used == nil || a.cfg.Store.Stalled() {
 			continue
 		}
-		if err := a.cfg.Store.WriteNote(usesNote, a.uses.encode()); err != nil {
+		if err := a.cfg.Store.WriteNote(usesNote, used.encode()); err != nil {
 			a.log.Warn("could not write down when the copies were last watched", "error", err)
 		}
 	}
@@ -105,8 +114,8 @@ func (a *Archive) serveIdle(_ context.Context, _ member.ID, tags []tag) ([]int64
 	ages, present := make([]int64, len(tags)), now()
 	for i, t := range tags {
 		ages[i] = -1
-		if a.uses.at(t) != 0 {
-			ages[i] = max(0, int64(present)-int64(a.uses.at(t)))
+		if a.uses().at(t) != 0 {
+			ages[i] = max(0, int64(present)-int64(a.uses().at(t)))
 		}
 	}
 	return ages, nil
@@ -131,7 +140,7 @@ func (a *Archive) Idlest(limit int) *Idlest { return &Idlest{archive: a, limit: 
 
 // Offer adds a copy, with the live node that has the other, or None.
 func (s *Idlest) Offer(c disk.Copy, size uint32, partner member.ID) {
-	u := s.archive.uses
+	u := s.archive.loadedUses()
 	s.candidates = append(s.candidates, candidate{c, size, partner, cmp.Or(u.at(tagOf(c)), u.unknown)})
 	if len(s.candidates) == 2*s.limit {
 		s.trim()
@@ -166,7 +175,7 @@ func (s *Idlest) Pick(ctx context.Context, bytes uint64) (picked []disk.Copy) {
 	var partners []disk.Copy
 	for _, c := range s.candidates {
 		switch {
-		case s.archive.uses.at(tagOf(c.Copy)) > newest+1: // the two holders round apart
+		case s.archive.uses().at(tagOf(c.Copy)) > newest+1: // the two holders round apart
 		case (c.Digest[0]%2 == 0) == (s.archive.cfg.Net.Self() < c.partner):
 			partners = append(partners, c.Copy)
 		default:
@@ -185,8 +194,8 @@ func (a *Archive) learnUses(ctx context.Context, from member.ID, tags []tag) {
 		return
 	}
 	for i, t := range tags {
-		if at := now() - moment(ages[i]); ages[i] >= 0 && at > a.uses.at(t) {
-			a.uses.set(t, at)
+		if at := now() - moment(ages[i]); ages[i] >= 0 && at > a.uses().at(t) {
+			a.uses().set(t, at)
 		}
 	}
 }

@@ -91,7 +91,7 @@ func (v *visit) describe(copies []disk.Copy, visit func(ledger.Object) bool) (mo
 	v.watchdog.Stop() // the caller's time is not the bucket's
 	defer v.watchdog.Reset(longestSilence)
 	for i, object := range objects {
-		if object.Size <= 0 || object.Size > math.MaxUint32 {
+		if object.Size <= placeholderSize || object.Size > math.MaxUint32 {
 			continue
 		}
 		record := ledger.Record{Digest: copies[i].Digest, Size: uint32(object.Size), Facts: ledger.Facts{Archived: true}}

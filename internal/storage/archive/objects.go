@@ -6,6 +6,7 @@ import (
 	"context"
 	"crypto/md5"
 	"encoding/base64"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -48,37 +49,111 @@ func Timeout(size int) time.Duration {
 	return leastTimeout + time.Duration(size)*time.Second/slowestRate
 }
 
-// upload writes an object in one request, so that a crash leaves no parts, and reads it back. It calls
-// unanswered after each try that the bucket may yet store, even if a later one succeeds.
-func (a *Archive) upload(ctx context.Context, location string, body []byte, digest media.Digest, metadata map[string]string, unanswered func()) (version string, _ error) {
-	client, name, key, err := a.locate(location)
+// object is one key of a bucket.
+type object struct {
+	client      minio.Core
+	bucket, key string
+}
+
+func (a *Archive) objectAt(location string) (o object, err error) {
+	o.client, o.bucket, o.key, err = a.locate(location)
+	return o, err
+}
+
+// put sends one request, so that a crash leaves no parts.
+func (o object) put(ctx context.Context, body []byte, options minio.PutObjectOptions) (minio.UploadInfo, error) {
+	return o.putHashed(ctx, body, media.Sum(body), options)
+}
+
+// putHashed puts the hash in the request, so that the bucket refuses damaged bytes instead of laying them over a good object.
+func (o object) putHashed(ctx context.Context, body []byte, digest media.Digest, options minio.PutObjectOptions) (minio.UploadInfo, error) {
+	options.DisableContentSha256 = true
+	sum := md5.Sum(body)                               // a bucket with Object Lock takes nothing without it
+	once := struct{ io.Reader }{bytes.NewReader(body)} // the client would repeat, unseen, what it can rewind
+	return o.client.PutObject(ctx, o.bucket, o.key, once, int64(len(body)), base64.StdEncoding.EncodeToString(sum[:]), digest.String(), options)
+}
+
+// remove passes over a failure, since the keys need not allow it.
+func (o object) remove(ctx context.Context, version string) {
+	_ = o.client.RemoveObject(ctx, o.bucket, o.key, minio.RemoveObjectOptions{VersionID: version})
+}
+
+// mayBeStored reports whether a write has failed with no answer from the bucket itself.
+func mayBeStored(err error) bool {
+	status := minio.ToErrorResponse(err).StatusCode
+	isUnanswered := status == 0 || status == http.StatusBadGateway || status == http.StatusGatewayTimeout
+	return err != nil && isUnanswered
+}
+
+// upload is what to write, and how to guard against a try that the bucket stores late.
+type upload struct {
+	body     []byte
+	digest   media.Digest
+	metadata map[string]string
+	fenced   bool // see fence.go
+	isSpare  bool // see WriteThrough
+	// unanswered is called after each try that no deletion would stop, even if a later one succeeds.
+	unanswered func()
+}
+
+// errThere ends an upload that is needless.
+var errThere = errors.New("the bucket has the object already")
+
+func (u upload) try(ctx context.Context, to object) (_ minio.UploadInfo, err error) {
+	var found minio.ObjectInfo
+	var options minio.PutObjectOptions
+	if u.fenced || u.isSpare {
+		found, err = to.client.StatObject(ctx, to.bucket, to.key, minio.StatObjectOptions{})
+	}
+	exists := err == nil
+	switch {
+	case err != nil && minio.ToErrorResponse(err).StatusCode != http.StatusNotFound:
+		return minio.UploadInfo{}, err
+	case exists && u.isSpare && found.Size == int64(len(u.body)):
+		return minio.UploadInfo{}, errThere
+	case u.fenced:
+		options, err = to.fence(ctx, found.ETag, exists)
+		if err != nil {
+			return minio.UploadInfo{}, err
+		}
+	}
+	options.UserMetadata = u.metadata
+	written, err := to.putHashed(ctx, u.body, u.digest, options)
+	if mayBeStored(err) && !u.fenced {
+		u.unanswered()
+	}
+	return written, err
+}
+
+// upload writes an object, and reads it back unless it is a spare.
+func (a *Archive) upload(ctx context.Context, location string, u upload) (version string, _ error) {
+	to, err := a.objectAt(location)
 	if err != nil {
 		return "", err
 	}
-	writing, cancel := context.WithTimeout(ctx, Timeout(len(body)))
+	writing, cancel := context.WithTimeout(ctx, Timeout(len(u.body)))
 	defer cancel()
-	// With the hash in the request, the bucket refuses damaged bytes instead of laying them over a good object.
-	options := minio.PutObjectOptions{DisableContentSha256: true, UserMetadata: metadata}
-	sum := md5.Sum(body) // a bucket with Object Lock takes nothing without it
 	var written minio.UploadInfo
 	for try := 1; ; try++ {
-		once := struct{ io.Reader }{bytes.NewReader(body)} // the client would repeat, unseen, what it can rewind
-		written, err = client.PutObject(writing, name, key, once, int64(len(body)), base64.StdEncoding.EncodeToString(sum[:]), digest.String(), options)
+		written, err = u.try(writing, to)
 		if err == nil {
 			break
+		} else if errors.Is(err, errThere) {
+			return "", err
 		}
 		status := minio.ToErrorResponse(err).StatusCode
-		if status == 0 || status == http.StatusBadGateway || status == http.StatusGatewayTimeout {
-			unanswered()
-		}
-		if status == http.StatusForbidden || status == http.StatusNotFound || try == uploadTries || !sleep.For(writing, time.Duration(try)*uploadPause) {
-			return "", fmt.Errorf("write to %s: %w", name, err)
+		lacksBucket := status == http.StatusNotFound && !failedCondition(err)
+		if status == http.StatusForbidden || lacksBucket || try == uploadTries || !sleep.For(writing, time.Duration(try)*uploadPause) {
+			return "", fmt.Errorf("write to %s: %w", to.bucket, err)
 		}
 	}
+	if u.isSpare {
+		return written.VersionID, nil
+	}
 	// Once versioning is suspended, AWS names the version only when it is read.
-	_, read, err := a.downloadVersion(ctx, location, digest, len(body), nil)
+	_, read, err := a.downloadVersion(ctx, location, u.digest, len(u.body), nil)
 	if err != nil {
-		return written.VersionID, fmt.Errorf("read back from %s: %w", name, err)
+		return written.VersionID, fmt.Errorf("read back from %s: %w", to.bucket, err)
 	}
 	return cmp.Or(written.VersionID, read), nil
 }

@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"context"
 	"fmt"
 	"maps"
 	"slices"
@@ -9,23 +10,29 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/wick-cluster/wick/internal/media"
 	"github.com/wick-cluster/wick/internal/storage/disk"
 )
 
-// A bucket may store an upload after its sender has given up, or has died. So a title is noted on the disk
-// before an upload of it begins, and stays there until the bucket has answered, or lateUpload has passed.
+// A bucket may store an upload after its sender has given up, or has died. Where no fence stops that (fence.go),
+// a deletion has to wait. So a title is noted on the disk before such an upload of it begins, and stays there until
+// the upload has been answered, or lateUpload has passed.
 
 const (
 	uploadsNote = "uploads.1" // one title a line
-	// lateUpload is how long a bucket may take to store an upload that its sender has given up.
-	lateUpload = time.Minute
+	// lateUpload is how long a bucket may take to store an upload that its sender has given up. S3 accepts no
+	// request 15 minutes after it was signed, and one that it has accepted gets a minute more.
+	lateUpload = 16 * time.Minute
+	// wholeGate is more uploads than can ever run at once.
+	wholeGate = 1 << 30
 )
 
 // uploads knows the titles of which the bucket may yet store something from this node.
 type uploads struct {
 	store *disk.Store
-	gate  sync.RWMutex // shared by each upload
+	gate  *semaphore.Weighted // of which each upload takes one
 
 	mu         sync.Mutex
 	running    map[media.TitleID]int
@@ -39,7 +46,7 @@ type uploads struct {
 
 // loadUploads takes whatever the last process left for unanswered just now, which needs no clock to be right.
 func loadUploads(store *disk.Store) *uploads {
-	u := &uploads{store: store, running: map[media.TitleID]int{}, unanswered: map[media.TitleID]time.Time{}}
+	u := &uploads{store: store, gate: semaphore.NewWeighted(wholeGate), running: map[media.TitleID]int{}, unanswered: map[media.TitleID]time.Time{}}
 	if store != nil {
 		data, _ := store.ReadNote(uploadsNote) // a disk that fails is not found clear of any title
 		for id := range strings.Lines(string(data)) {
@@ -118,8 +125,8 @@ func (a *Archive) beginUpload(id media.TitleID) (end func()) {
 // AwaitUploads returns nil once this node can add nothing more of a title that it knows to be deleted.
 // It fails while the bucket may yet store an upload that it did not answer.
 func (a *Archive) AwaitUploads() error {
-	a.uploads.gate.Lock()
-	defer a.uploads.gate.Unlock()
+	_ = a.uploads.gate.Acquire(context.Background(), wholeGate) // each upload has a timeout
+	defer a.uploads.gate.Release(wholeGate)
 	a.noteUploads() // or each later start would wait again
 	for _, id := range a.uploads.open() {
 		if a.cfg.Ledger.Deleted(id) {

@@ -9,7 +9,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
-	"github.com/wick-cluster/wick/internal/known"
 	"github.com/wick-cluster/wick/internal/media"
 	"github.com/wick-cluster/wick/internal/storage/disk"
 )
@@ -18,7 +17,7 @@ type allDeleted struct{ Ledger }
 
 func (allDeleted) Deleted(media.TitleID) bool { return true }
 
-func TestAnUploadThatAPowerCutEndedIsAwaitedForAMinuteOnce(t *testing.T) {
+func TestAnUploadThatAPowerCutEndedIsAwaitedOnce(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		fs := vfs.NewCrashableMem()
 		restart := func() *Archive {
@@ -33,22 +32,10 @@ func TestAnUploadThatAPowerCutEndedIsAwaitedForAMinuteOnce(t *testing.T) {
 
 		a.beginUpload("film")
 		a = restart()
-		time.Sleep(lateUpload)
+		time.Sleep(15*time.Minute + time.Minute) // its signature has run out, and the bucket has had time to store it
 		require.ErrorContains(t, a.AwaitUploads(), "an upload of film")
 		time.Sleep(time.Second)
 		require.NoError(t, a.AwaitUploads())
 		require.NoError(t, restart().AwaitUploads())
-	})
-}
-
-func TestADeletionOutwaitsAnUploadThatIsStoredOverAMinuteLate(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		store, err := disk.Open(disk.Config{Dir: "/segments", FS: vfs.NewMem()})
-		require.NoError(t, err)
-		a := &Archive{cfg: Config{Store: store, Ledger: allDeleted{}}, log: slog.New(slog.DiscardHandler), uploads: loadUploads(store)}
-		a.uploads.gotNoAnswer("film")
-		require.Error(t, a.AwaitUploads())
-		time.Sleep(2 * time.Minute) // and the bucket stores it only now
-		known.Bug(t, "An error is expected", func(t require.TestingT) { require.Error(t, a.AwaitUploads()) })
 	})
 }

@@ -14,6 +14,7 @@ import (
 // At a premiere, every node asks the same two holders for the same segment at once. The holders spread that load
 // over a tree. Each sends the segment to the first fanOut nodes that ask within a crowdWindow, and refers later
 // ones to those, fanOut to each. Below minReferred bytes, a referral costs more than sending the segment.
+// Each zone has a tree of its own, so that only its first askers fetch from another zone.
 
 const (
 	fanOut      = 4
@@ -25,7 +26,12 @@ const (
 // crowds remembers who has lately asked this node for which segments.
 type crowds struct {
 	mu sync.Mutex
-	of *simplelru.LRU[disk.Copy, *crowd]
+	of *simplelru.LRU[crowdKey, *crowd]
+}
+
+type crowdKey struct {
+	disk.Copy
+	zone string // of the askers
 }
 
 type crowd struct {
@@ -34,13 +40,13 @@ type crowd struct {
 }
 
 func newCrowds() *crowds {
-	of, _ := simplelru.NewLRU[disk.Copy, *crowd](maxCrowds, nil) // the size is valid
+	of, _ := simplelru.NewLRU[crowdKey, *crowd](maxCrowds, nil) // the size is valid
 	return &crowds{of: of}
 }
 
 // refer places a node in the tree of those that want a segment, and returns its parent there,
 // or None if that is this node.
-func (cs *crowds) refer(name disk.Copy, size int, asker member.ID) member.ID {
+func (cs *crowds) refer(name crowdKey, size int, asker member.ID) member.ID {
 	if size < minReferred {
 		return member.None
 	}

@@ -117,7 +117,8 @@ func (s *Service) newSearch(c disk.Copy, r ledger.Record, p media.Priority) *sea
 		q.untried = append(q.untried, source{r.Holders[(i+int(s.cfg.Self)+int(c.Digest[0]))%len(r.Holders)], mode})
 	}
 	slices.SortStableFunc(q.untried, func(a, b source) int { return cmp.Compare(s.distance(a.node), s.distance(b.node)) })
-	if r.Facts.Archived {
+	mayBeThere := !p.Background() && s.archiveWorks() // repair leaves such a segment to the archive, and does not read it
+	if r.Facts.Archived || mayBeThere {
 		q.untried = append(q.untried, theArchive)
 	}
 	q.results = make(chan reading, 3*len(q.untried)) // a holder, the node that it names, and the holder again
@@ -128,16 +129,23 @@ func (s *Service) newSearch(c disk.Copy, r ledger.Record, p media.Priority) *sea
 func (s *Service) distance(id member.ID) int {
 	switch {
 	case !s.up(id):
-		return 3
+		return 4
 	case s.shunned.Has(id):
-		return 2
+		return 3
 	case id == s.cfg.Self:
 		return 0
 	case s.cfg.Room().Degraded.Has(id):
+		return 3
+	case s.zoneOf(id) != s.zoneOf(s.cfg.Self):
 		return 2
 	default:
 		return 1
 	}
+}
+
+func (s *Service) zoneOf(id member.ID) string {
+	m, _ := s.cfg.Net.Member(id)
+	return m.Zone
 }
 
 // run closes stuck, if that is set, when it has no further source to try.
@@ -265,6 +273,9 @@ func (q *search) accept(r reading) bool {
 	if !q.priority.Background() {
 		q.cache.add(q.name, r.body)
 		q.metrics.fetches.WithLabelValues(r.label(q.cfg.Self)).Inc()
+		if r.source != theArchive && q.zoneOf(r.node) != q.zoneOf(q.cfg.Self) {
+			q.metrics.crossZoneFetches.Inc()
+		}
 	}
 	return true
 }

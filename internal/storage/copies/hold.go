@@ -58,6 +58,9 @@ func (s *Service) hold(ctx context.Context, c disk.Copy, body []byte, p media.Pr
 	})
 	if err == nil && !p.Background() {
 		s.growth.add(len(body))
+	}
+	mayNeedRepair := !p.Background() || c.Key.Rendition.IsPrepared()
+	if err == nil && mayNeedRepair {
 		select {
 		case s.fresh <- c:
 		default:
@@ -69,7 +72,8 @@ func (s *Service) hold(ctx context.Context, c disk.Copy, body []byte, p media.Pr
 // MaxFresh is how many copies wait in Fresh. Surveys find the rest.
 const MaxFresh = 4096
 
-// Fresh gives the copies that this node has stored for viewers, whose saves may have settled for one host.
+// Fresh gives the copies that this node has stored for viewers, whose saves may have settled for one host, and those of
+// prepared segments, which may need more holders than a save gives them.
 func (s *Service) Fresh() <-chan disk.Copy { return s.fresh }
 
 func (s *Service) writeWithReceipt(c disk.Copy, body []byte) (ledger.Receipt, error) {
@@ -91,10 +95,18 @@ func (s *Service) writeWithReceipt(c disk.Copy, body []byte) (ledger.Receipt, er
 	s.metrics.storedBytes.Add(float64(len(body)))
 	s.damage.forget(c)
 	s.cfg.Archive.Used(c)
+	if exists, _ := s.cfg.Archive.State(); exists && !s.isRecorded(c.Key) { // or it is repair's, and was uploaded before
+		s.cfg.Archive.Arrived(c)
+	}
 
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	return h.custody.IssueReceipt(c, s.cfg.Ledger.Applied()+receiptLife), nil
+}
+
+func (s *Service) isRecorded(key media.Key) bool {
+	_, saved, _ := s.cfg.Ledger.Record(key)
+	return saved
 }
 
 // AwaitWrites returns once this node's disk can get nothing more of a title that it knows to be deleted,
@@ -118,11 +130,15 @@ const (
 	Unsaved                 // this history proves that these bytes were never saved
 	Unproven                // it has no record, but another history may have saved it
 	Deleted                 // an operator deleted its title
+	Pruned                  // an operator has had its segment's copies dropped
 )
 
 // Judge looks up a copy's record. The verdict is Unproven if that fails.
 func (s *Service) Judge(c disk.Copy) (ledger.Record, Verdict, error) {
 	r, saved, err := s.cfg.Ledger.Record(c.Key)
+	if !saved && err == nil {
+		r, _, err = s.cfg.Ledger.Pruned(c.Key)
+	}
 	switch recorded := saved && r.Digest == c.Digest; {
 	case recorded && slices.Contains(r.Holders, s.cfg.Self):
 		return r, Owed, nil
@@ -130,6 +146,8 @@ func (s *Service) Judge(c disk.Copy) (ledger.Record, Verdict, error) {
 		return r, Surplus, nil
 	case s.cfg.Ledger.Deleted(c.Key.Title):
 		return r, Deleted, nil
+	case r.Facts.Pruned && r.Digest == c.Digest:
+		return r, Pruned, nil
 	case err != nil || s.Provenance.IsUnproven(c.Key.Title): // asked last, since the history changes before the records do
 		return r, Unproven, err
 	default:
@@ -159,7 +177,7 @@ func (s *Service) Sweep(c disk.Copy, as Verdict) (bool, error) {
 	h.mu.Lock()
 	released := h.custody.Released(c, s.cfg.Ledger.Boot(s.cfg.Self), s.cfg.Ledger.Voided(s.cfg.Self))
 	h.mu.Unlock()
-	deletable := as == Surplus || as == Unsaved
+	deletable := as == Surplus || as == Unsaved || as == Pruned
 	if !released || !deletable {
 		return false, nil
 	}

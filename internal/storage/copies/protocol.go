@@ -145,7 +145,7 @@ func (s *Service) serveGet(w http.ResponseWriter, r *http.Request) {
 // refer counts a viewer's read, and reports whether it has sent the asker on to another node.
 func (s *Service) refer(w http.ResponseWriter, c disk.Copy, size int, asker member.ID) bool {
 	s.cfg.Archive.Used(c)
-	to := s.crowds.refer(c, size, asker)
+	to := s.crowds.refer(crowdKey{c, s.zoneOf(asker)}, size, asker)
 	if to != member.None {
 		s.metrics.referrals.Inc()
 		w.Header().Set(referralHeader, to.String())

@@ -38,6 +38,7 @@ type Ledger interface {
 	Boot(member.ID) member.Boot
 	Voided(member.ID) member.LogIndex
 	Record(media.Key) (ledger.Record, bool, error)
+	Pruned(media.Key) (ledger.Record, bool, error)
 	Setting(name string) ([]byte, bool)
 	AwaitedTitles(member.ID) string
 	HasLost(media.TitleID) bool

@@ -64,6 +64,16 @@ func (s *Service) recorder() member.ID {
 	return member.None
 }
 
+// AwaitRecorders gives the live nodes up to a minute to record the copies that outlived their ledger. The archive has
+// those segments too. Were it listed first, they would be recorded as evicted, and leave the disks.
+func (s *Service) AwaitRecorders(ctx context.Context) {
+	for began := time.Now(); s.recorder() != member.None && time.Since(began) < time.Minute; {
+		if !sleep.For(ctx, survivorsPoll) {
+			return
+		}
+	}
+}
+
 // awaitSurvivors returns once no live node can have an earlier copy of the segment to record.
 func (s *Service) awaitSurvivors(ctx context.Context, key media.Key) error {
 	if look := s.beforeSave.Load(); look != nil {

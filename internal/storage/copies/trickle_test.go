@@ -28,6 +28,7 @@ func TestAHolderThatTricklesIsOutrun(t *testing.T) {
 			})
 			assertFetches(t, c.Node(3), s, r)
 			require.NoError(t, c.Peers.Net(3-slow).Close())
+			synctest.Wait() // a holder counts the bytes after it has sent them
 			require.EqualValues(t, len(s.Body), c.Node(3-slow).Count(servedBytes))
 		}
 	})

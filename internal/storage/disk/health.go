@@ -148,11 +148,11 @@ func (m *monitor) write(operation func() error) error {
 // measure reads the free space, and reports whether there is room for copies.
 func (m *monitor) measure() bool {
 	usage, _ := m.store.disk.GetDiskUsage(m.store.files.root) // if unknown, writes will tell
-	fewInodes := inodesOf(m.store.disk, m.store.files.root).few()
+	inodes := inodesOf(m.store.disk, m.store.files.root)
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	m.space.Free, m.space.Total = usage.AvailBytes, usage.TotalBytes
-	m.fewInodes = fewInodes
+	m.space.Free, m.space.Total = inodes.limit(usage.AvailBytes, usage.TotalBytes, m.store.fileSizes.mean())
+	m.fewInodes = inodes.few()
 	return !m.full()
 }
 

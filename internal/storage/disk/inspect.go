@@ -23,6 +23,7 @@ func Inspect(dir string) ([]Location, error) {
 	if err != nil {
 		return nil, err
 	}
+	<-packed.indexed
 	var all []Location
 	for c, at := range packed.index {
 		all = append(all, Location{c, at.pack.path, int64(at.body), int64(at.size)})

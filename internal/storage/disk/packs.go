@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"maps"
+	"math"
 	"path/filepath"
 	"slices"
 	"strconv"
@@ -21,9 +22,11 @@ const (
 	// video of an emulated fleet. Sound would gain little, and every start would have to read it.
 	maxPacked = 16 << 10
 	packSize  = 8 << 20
-	// packedLimit bounds the index in memory, and what a start must read.
+	// packedLimit bounds the index in memory, and what is read after a start.
 	packedLimit = 1 << 30
 	packSuffix  = ".pack"
+	// A start reads the newest packs up to readAtOnce, and the rest while the node serves.
+	readAtOnce = 2 * packSize
 )
 
 // packs keeps small copies side by side in a few large files.
@@ -34,6 +37,8 @@ const (
 type packs struct {
 	disk disk
 	dir  string
+	// indexed is closed once the packs that were there at the start have been read. Until then, a miss proves nothing.
+	indexed chan struct{}
 
 	appending sync.Mutex // guards what follows, and is taken before mu
 	active    *pack
@@ -65,15 +70,39 @@ type packedAt struct {
 
 // openPacks skips what it can't read: repair finds those copies missing, and replaces them.
 func openPacks(d disk, dir string, log *slog.Logger) (*packs, error) {
-	p := &packs{disk: d, dir: dir, index: map[Copy]packedAt{}, all: map[string]*pack{}}
+	p := &packs{disk: d, dir: dir, index: map[Copy]packedAt{}, all: map[string]*pack{}, indexed: make(chan struct{})}
 	p.settled = sync.NewCond(&p.mu)
 	if _, err := d.list(dir); err != nil {
 		return nil, err
 	}
-	if err := p.discover(func(read func() error) error { return read() }); err != nil {
-		log.Warn("can't read a pack of copies", "error", err)
+	readUpTo := func(limit int64) (isWhole bool) {
+		isWhole = true
+		err := p.discover(func(read func() error) error {
+			isWhole = !p.hasOver(limit)
+			if !isWhole {
+				return nil
+			}
+			return read()
+		})
+		if isWhole {
+			close(p.indexed)
+		}
+		if isWhole && err != nil {
+			log.Warn("can't read a pack of copies", "error", err)
+		}
+		return isWhole
+	}
+	if !readUpTo(readAtOnce) {
+		go readUpTo(math.MaxInt64)
 	}
 	return p, nil
+}
+
+// hasOver reports whether the packs that are known have some copy, and take more than so many bytes.
+func (p *packs) hasOver(bytes int64) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return len(p.index) > 0 && p.used > bytes
 }
 
 // discover loads the packs in the folder that are not listed, the newest first.

@@ -56,9 +56,11 @@ type Store struct {
 	monitor *monitor
 	removed removals
 	stored  atomic.Int64 // bytes
+
+	fileSizes fileSizes
 }
 
-// Open opens the store in cfg.Dir, or makes an empty one. It reads the packs, but no other file.
+// Open opens the store in cfg.Dir, or makes an empty one. It reads the newest packs, and no other file.
 func Open(cfg Config) (*Store, error) {
 	dir, err := filepath.Abs(cfg.Dir)
 	if err != nil {
@@ -83,6 +85,22 @@ func Open(cfg Config) (*Store, error) {
 	return s, nil
 }
 
+// awaitIndex returns once it is known where a copy lies. Just after a start, that takes a wait only for one that is
+// neither a file nor in the newest packs, and a viewer's read of it goes to the other holder meanwhile.
+func (s *Store) awaitIndex(c Copy) {
+	select {
+	case <-s.packs.indexed:
+		return
+	default:
+	}
+	if _, packed := s.packs.find(c); packed {
+		return
+	}
+	if _, err := s.disk.Stat(s.files.path(c)); err != nil {
+		<-s.packs.indexed
+	}
+}
+
 // Put stores a copy, in place of any damaged one. Once it returns nil the copy survives a
 // power cut. It fails at once on a disk that is full or stalled.
 func (s *Store) Put(c Copy, body []byte) error {
@@ -92,11 +110,15 @@ func (s *Store) Put(c Copy, body []byte) error {
 	if media.Sum(body) != c.Digest {
 		return fmt.Errorf("store %s: %w", c.Key, ErrCorrupt)
 	}
+	if len(body) <= maxPacked {
+		<-s.packs.indexed
+	}
 	err := s.monitor.write(func() error {
 		// A copy that is in a pack is rewritten to one, since a read looks there first.
 		if _, packed := s.packs.find(c); packed || s.packs.takes(len(body)) {
 			return s.packs.put(c, body)
 		}
+		s.fileSizes.add(len(body))
 		return s.files.put(c, body)
 	})
 	if err != nil {
@@ -117,6 +139,7 @@ func (s *Store) Get(c Copy) ([]byte, error) {
 
 // Read is Get into a buffer that the caller releases. Given the copy's checksum, it checks by that.
 func (s *Store) Read(c Copy, quick media.Checksum) (body *buffer.Buffer, err error) {
+	s.awaitIndex(c)
 	err = s.monitor.watch(func() error {
 		small, packed, err := s.packs.get(c)
 		body = buffer.Of(small)
@@ -146,6 +169,7 @@ func readError(c Copy, err error) error {
 
 // Size gives a copy's length without reading it, or ErrMissing.
 func (s *Store) Size(c Copy) (size uint32, err error) {
+	s.awaitIndex(c)
 	if at, packed := s.packs.find(c); packed {
 		return uint32(at.size), nil
 	}
@@ -164,6 +188,7 @@ func (s *Store) Size(c Copy) (size uint32, err error) {
 
 // Remove deletes a copy, if it is there. Until the next Purge, a restart may bring it back.
 func (s *Store) Remove(c Copy) error {
+	<-s.packs.indexed          // or an older pack could bring it back
 	size, _ := s.Size(c)       // what has no size frees nothing
 	s.stored.Add(-int64(size)) // first, or a Recount that has missed the copy would lose it twice
 	defer s.removed.add(c.Key.Title)
@@ -177,6 +202,9 @@ func (s *Store) Remove(c Copy) error {
 
 // Empty reports whether the store holds no copy. One that can't be listed is not empty.
 func (s *Store) Empty() bool {
+	if s.packs.hasOver(0) {
+		return false
+	}
 	for range s.All() {
 		return false
 	}
@@ -222,6 +250,7 @@ func (s *Store) syncRemovals(covered uint64) error {
 }
 
 func (s *Store) compact(waste float64, rest func(time.Duration) error) error {
+	<-s.packs.indexed
 	if err := s.packs.compact(waste, s.monitor.watch, rest); err != nil {
 		return fmt.Errorf("compact packs: %w", err)
 	}
@@ -232,6 +261,7 @@ func (s *Store) compact(waste float64, rest func(time.Duration) error) error {
 // between them. It yields an error for a folder that it can't read, and carries on.
 func (s *Store) All() iter.Seq2[Copy, error] {
 	return func(yield func(Copy, error) bool) {
+		<-s.packs.indexed
 		for _, c := range s.packs.list() {
 			if !yield(c, nil) {
 				return

@@ -12,13 +12,16 @@ import (
 const (
 	fileHeader = "X-Wick-File"
 	homeHeader = "X-Wick-Home"
+	// nodesHeader says how many nodes the balancer uses, which tells whether it keeps to one zone.
+	nodesHeader = "X-Wick-Nodes"
 )
 
-// Teach corrects a balancer that asks, and passes every request on.
-func Teach(self member.ID, homeOf func(file string) member.ID, next http.Handler) http.Handler {
+// Teach corrects a balancer that asks, and passes every request on. homeOf gets zero nodes if the balancer does not say.
+func Teach(self member.ID, homeOf func(file string, nodes int) member.ID, next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if file := r.Header.Get(fileHeader); file != "" {
-			home := homeOf(file)
+			nodes, _ := strconv.Atoi(r.Header.Get(nodesHeader))
+			home := homeOf(file, nodes)
 			if home != self && home != member.None {
 				w.Header().Set(homeHeader, strconv.FormatUint(uint64(home), 10))
 			}

@@ -2,7 +2,6 @@ package repair
 
 import (
 	"context"
-	"slices"
 	"sync"
 	"time"
 
@@ -37,12 +36,17 @@ func (s *Service) mustEvict() bool {
 	return s.excess() > 0 && s.cfg.Archive.Writable()
 }
 
-// partner is the live node that has the other copy, or None.
-func (p *clusterView) partner(holders []member.ID) member.ID {
-	if at := slices.IndexFunc(holders, func(id member.ID) bool { return id != p.self && p.up.Has(id) }); at >= 0 {
-		return holders[at]
+// partner is the live node that has the other copy, or None. Of several, it is the farthest from this one.
+func (p *clusterView) partner(holders []member.ID) (partner member.ID) {
+	for _, id := range holders {
+		if id == p.self || !p.up.Has(id) {
+			continue
+		}
+		if partner == member.None || p.separation(id) > p.separation(partner) {
+			partner = id
+		}
 	}
-	return member.None
+	return partner
 }
 
 // evictIdlest follows a walk that took so long. Copies that wait for the sweep count as gone.
@@ -102,19 +106,15 @@ func (s *Service) manyAtOnce(starting context.Context, names []disk.Copy, do fun
 	}
 }
 
-// evict gives up both copies of a segment, once the archive's has been read back. That is done even
-// for a segment that was evicted before, since the bucket may have lost it.
+// evict gives up both copies of a segment, once the archive's has been read back. It has usually been there since
+// its save, but the bucket may have lost or damaged it.
 func (r *round) evict(ctx context.Context, t task) error {
 	record, mine, err := r.cfg.Copies.Owes(t.Copy)
 	if !mine || !r.cfg.Archive.Writable() {
 		return err
 	}
-	if !record.Facts.Archived || r.cfg.Archive.Confirm(ctx, t.Copy, record.Size) != nil {
-		body, err := r.cfg.Copies.FetchInBackground(ctx, t.Key, record)
-		if err == nil {
-			err = r.cfg.Archive.Put(ctx, t.Copy, body)
-		}
-		if err != nil {
+	if r.view.uploader(record) == r.view.self || r.cfg.Archive.Confirm(ctx, t.Copy, record.Size) != nil { // an uploader reads first
+		if err := r.haveUploaded(ctx, r.view, t.Copy, record, true); err != nil {
 			return err
 		}
 	}
@@ -123,7 +123,7 @@ func (r *round) evict(ctx context.Context, t task) error {
 }
 
 func (r *round) leaveToArchive(t task, record ledger.Record) {
-	r.moves <- move{duty{action: evict, lost: t.lost}, ledger.Move{Key: t.Key, Digest: t.Digest, From: record.Holders}}
+	r.moves <- move{duty: duty{action: evict, lost: t.lost}, Move: ledger.Move{Key: t.Key, Digest: t.Digest, From: record.Holders}}
 }
 
 // recallWatched brings back the evicted segments that this node's viewers ask for.

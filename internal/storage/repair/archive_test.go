@@ -2,7 +2,9 @@ package repair_test
 
 import (
 	"context"
+	"errors"
 	"maps"
+	"net/http"
 	"slices"
 	"strings"
 	"testing"
@@ -14,6 +16,7 @@ import (
 	"github.com/wick-cluster/wick/internal/bucket"
 	"github.com/wick-cluster/wick/internal/bucket/buckettest"
 	"github.com/wick-cluster/wick/internal/cluster/member"
+	"github.com/wick-cluster/wick/internal/known"
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/media"
 	"github.com/wick-cluster/wick/internal/storage/copies"
@@ -34,6 +37,14 @@ func TestArchive(t *testing.T) {
 	server := buckettest.Start(t)
 	for name, test := range map[string]func(*testing.T, archived){
 		"a segment leaves and returns":            leavesAndReturns,
+		"saves are written through once":          savesAreWrittenThroughOnce,
+		"so is one whose claim was late":          lateClaimIsWrittenThrough,
+		"segments outlive both holders":           segmentsOutliveBothHolders,
+		"lost holders cost no bytes":              lostHoldersCostNoBytes,
+		"older segments are uploaded":             olderSegmentsAreUploaded,
+		"so are the saves of an outage":           savesOfAnOutageAreUploadedAfterIt,
+		"one holder uploads though both evict":    oneHolderUploadsThoughBothEvict,
+		"a deletion overtakes uploads":            deletionOvertakesUploads,
 		"the idlest leave first":                  idlestLeaveFirst,
 		"a copy stays until it was read back":     staysUntilReadBack,
 		"a lost object is written again":          lostObjectIsWrittenAgain,
@@ -53,6 +64,9 @@ func TestArchive(t *testing.T) {
 		"a slow link sets the pace":               evictionOverASlowLink,
 		"a bucket with locks takes uploads":       lockingBucket,
 		"an unanswered upload may yet land":       unansweredUpload,
+		"late placeholders let no upload in":      latePlaceholdersLetNoUploadIn,
+		"pruning erases nothing in it":            pruningLeavesTheArchive,
+		"a restart delays no deletion":            restartDelaysNoDeletion,
 		"so may one that was sent again":          repeatedUpload,
 		"a lost object is made again unasked":     lostObjectIsMadeAgain,
 		"the check goes on where it was":          checkGoesOnFromTheLedger,
@@ -427,7 +441,105 @@ func lockingBucket(_ *testing.T, c archived) {
 	c.evictAll()
 }
 
+// withoutConditions has the first node find out that the bucket has no conditional writes.
+func (c archived) withoutConditions() {
+	c.awaitRest()
+	c.bucket.RefuseConditions()
+	c.moveTo(c.t.Name()) // since a process tries that once, at its first upload
+	c.awaitRest()
+	last := c.segments[len(c.segments)-1]
+	require.NoError(c.t, c.Node(1).Archive.Put(c.t.Context(), last.Copy, last.Body))
+}
+
+func TestADeletionStopsAnUploadThatIsDeliveredHoweverLate(t *testing.T) {
+	t.Parallel()
+	c := newArchived(t, buckettest.Start(t))
+	c.awaitRest()
+	c.remove(c.objects())
+	fresh, again, a := c.segments[0], c.segments[1], c.Node(1).Archive
+	require.NoError(t, a.Put(t.Context(), again.Copy, again.Body))
+	c.bucket.Fail(buckettest.Holding)
+	require.Error(t, a.Put(t.Context(), fresh.Copy, fresh.Body))
+	require.Error(t, a.Put(t.Context(), again.Copy, again.Body))
+	c.bucket.Fail(buckettest.Healthy)
+	c.deleteTitle()
+	require.Eventually(t, c.cleared, patience, poll)
+
+	for _, stop := range c.stops { // or the keeper would erase what comes late
+		stop()
+	}
+	statuses := c.bucket.Deliver()
+	require.NotEmpty(t, statuses)
+	require.NotContains(t, statuses, http.StatusOK)
+	require.Empty(t, c.objects())
+}
+
+func pruningLeavesTheArchive(t *testing.T, c archived) {
+	c.awaitRest()
+	var cmd ledger.Command
+	for _, s := range c.segments {
+		cmd.Prune = append(cmd.Prune, ledger.Pruning{First: s.Key, Count: 1})
+	}
+	require.Equal(t, len(c.segments), c.Apply(cmd).Pruned.Segments)
+	for id := range c.services {
+		require.Eventually(t, c.Node(id).Store.Empty, patience, poll)
+	}
+	require.Len(t, c.objects(), len(c.segments))
+	require.Empty(t, c.reencoded())
+}
+
+// The placeholders arrive first, so that each late upload finds an object in its place.
+func latePlaceholdersLetNoUploadIn(t *testing.T, c archived) {
+	c.awaitRest()
+	c.remove(c.objects())
+	s, a := c.segments[0], c.Node(1).Archive
+	for _, fault := range []buckettest.Fault{buckettest.HoldingAll, buckettest.Holding} {
+		c.bucket.Fail(fault)
+		require.Error(t, a.Put(t.Context(), s.Copy, s.Body))
+	}
+	c.bucket.Fail(buckettest.Healthy)
+	c.moveTo(t.Name())
+	c.deleteTitle()
+	require.NoError(t, c.Node(1).Archive.AwaitUploads())
+	require.Eventually(t, c.cleared, patience, poll)
+
+	for _, stop := range c.stops { // or the keeper would erase what comes late
+		stop()
+	}
+	require.Contains(t, c.bucket.Deliver(), http.StatusOK)
+	for _, key := range c.objects() {
+		require.Less(t, c.bucket.List(key)[key], int64(len("WEBVTT")), "%s is more than a placeholder", key)
+	}
+}
+
+// The nodes stop in order, while the bucket has yet to answer their uploads.
+func restartDelaysNoDeletion(t *testing.T, c archived) {
+	require.NoError(t, deleteAfterARestartInMidUpload(c))
+}
+
+func deleteAfterARestartInMidUpload(c archived) error {
+	c.awaitRest()
+	c.remove(c.objects())
+	c.bucket.Fail(buckettest.Holding)
+	before := c.bucket.Counts()[buckettest.Upload]
+	c.moveTo(c.t.Name()) // after which the keeper has the lost objects uploaded
+	require.Eventually(c.t, func() bool { return c.bucket.Counts()[buckettest.Upload] > before }, 3*patience, poll)
+	c.moveTo("")
+	c.bucket.Fail(buckettest.Healthy)
+	c.deleteTitle()
+	return errors.Join(c.Node(1).Archive.AwaitUploads(), c.Node(2).Archive.AwaitUploads(), c.Node(3).Archive.AwaitUploads())
+}
+
+func TestARestartDelaysNoDeletionOnAStoreWithoutConditionalWrites(t *testing.T) {
+	t.Parallel()
+	c := newArchived(t, buckettest.Start(t))
+	c.withoutConditions()
+	err := deleteAfterARestartInMidUpload(c)
+	known.Bug(t, "may still store it", func(t require.TestingT) { require.NoError(t, err) })
+}
+
 func unansweredUpload(t *testing.T, c archived) {
+	c.withoutConditions()
 	s := c.segments[0]
 	c.bucket.Fail(buckettest.Hanging)
 	brief, cancel := context.WithTimeout(t.Context(), 10*poll)
@@ -444,6 +556,7 @@ func unansweredUpload(t *testing.T, c archived) {
 func TestAnUnansweredUploadIsAwaitedAfterARestart(t *testing.T) {
 	t.Parallel()
 	c := newArchived(t, buckettest.Start(t))
+	c.withoutConditions()
 	s := c.segments[0]
 	c.bucket.Fail(buckettest.Hanging)
 	brief, cancel := context.WithTimeout(t.Context(), 10*poll)
@@ -457,6 +570,8 @@ func TestAnUnansweredUploadIsAwaitedAfterARestart(t *testing.T) {
 }
 
 func repeatedUpload(t *testing.T, c archived) {
+	c.withoutConditions()
+	c.remove(c.objects())
 	s, a := c.segments[0], c.Node(1).Archive
 	c.bucket.Fail(buckettest.TimingOut)
 	require.NoError(t, a.Put(t.Context(), s.Copy, s.Body))

@@ -17,7 +17,7 @@ import (
 // title that is not back at all is likely to be imported soon, and its copies then move with their records.
 func (s *Service) mayBequeath(name media.TitleID) bool {
 	_, titleIsBack, _ := s.cfg.Ledger.Newest(name.Base()) // a failed read counts as no
-	return titleIsBack && name.Hashed() && s.cfg.Ledger.Has(member.Version8)
+	return titleIsBack && name.Hashed()
 }
 
 // bequeathLost moves the copies of lost revisions to other nodes, while this one is being drained.

@@ -162,7 +162,7 @@ func (s *Service) erasuresSince(done uint64, folder string) (erasures []archive.
 	states, err := s.cfg.Ledger.TitleStates(ids)
 	seen := map[media.TitleID]bool{}
 	for i, state := range states {
-		whole := state.Ended && !seen[ids[i].Base()] && !s.cfg.Ledger.AwaitsRestore(s.cfg.Copies.History())
+		whole := state.Ended && !seen[ids[i].Base()] && !s.cfg.Ledger.AwaitsBackup(s.cfg.Copies.History())
 		seen[ids[i].Base()] = true
 		erasures = append(erasures, archive.Erasure{ID: ids[i], Later: whole && !s.cfg.Archive.InUse(folder)})
 		if whole && s.cfg.Archive.InUse(folder) {

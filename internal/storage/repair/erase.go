@@ -71,10 +71,7 @@ func (s *Service) erase(ctx context.Context, deletions uint64) error {
 	if erased > 0 {
 		s.log.Info("deleted the copies of deleted titles", "copies", erased)
 	}
-	err := s.cfg.Store.Purge(func(took time.Duration) error {
-		pacer.rest(ctx, min(took, maxPurgeCharge))
-		return ctx.Err()
-	})
+	err := s.purge(ctx, pacer)
 	if readOnly := (disk.ReadOnlyError{}); errors.As(err, &readOnly) && !readOnly.MayBringBack(s.cfg.Ledger.Deleted) {
 		err = nil
 	}
@@ -87,6 +84,13 @@ func (s *Service) erase(ctx context.Context, deletions uint64) error {
 		return err
 	}
 	return s.apply(ctx, ledger.NoteCleared(s.cfg.Self, deletions), func() bool { return s.cfg.Ledger.Cleared(s.cfg.Self) >= deletions })
+}
+
+func (s *Service) purge(ctx context.Context, pacer *pacer) error {
+	return s.cfg.Store.Purge(func(took time.Duration) error {
+		pacer.rest(ctx, min(took, maxPurgeCharge))
+		return ctx.Err()
+	})
 }
 
 // Emptied reports whether the disk has no byte of a copy, once the packs are rid of those that were swept.

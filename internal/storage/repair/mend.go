@@ -44,6 +44,8 @@ type round struct {
 	view     *clusterView
 	flow     *rate.Limiter // kibibytes
 	shedding int           // tasks of that kind
+	// storeIsWhole says that no pack or folder is out of reach, so a copy that is missing does not exist.
+	storeIsWhole func() bool
 
 	voided []disk.Copy // recalled copies whose receipts a sweep withdrew
 
@@ -62,6 +64,7 @@ type round struct {
 
 func (s *Service) newRound(view *clusterView) *round {
 	r := &round{Service: s, view: view, flow: rate.NewLimiter(rate.Inf, 0), toCopy: make(chan task), moves: make(chan move, view.movesInEntry())}
+	r.storeIsWhole = sync.OnceValue(func() bool { return s.cfg.Store.Rediscover() == nil })
 	r.toEncode = make(chan task, min(maxReencodes, s.cfg.Ledger.Records()+1))
 	if s.cfg.Rate > 0 {
 		r.flow = rate.NewLimiter(rate.Limit(s.cfg.Rate)/1024, disk.MaxSegment/1024)
@@ -162,8 +165,11 @@ func (r *round) transfer(ctx context.Context, t task) error {
 	case recall:
 		return r.recall(ctx, t)
 	}
+	if t.action.canWait() && !r.awaitPromptCommits(ctx) {
+		return nil
+	}
 	record, mine, err := r.cfg.Copies.Owes(t.Copy)
-	if !mine || r.view.judge(record.Holders, t.action != refetch).action != t.action {
+	if !mine || r.view.judge(t.Key, record.Holders, t.action != refetch).action != t.action {
 		return err
 	}
 	// Not the limiter's Wait, which fails early if the round ends first.
@@ -199,10 +205,10 @@ func (r *round) storeOrReplicate(ctx context.Context, t task, record ledger.Reco
 
 	t.from = record.Holders
 	t.keep = slices.DeleteFunc(slices.Clone(record.Holders), func(id member.ID) bool {
-		handsOn := id == r.view.self && t.action != replace
+		handsOn := id == r.view.self && t.action != replace && t.action != topUp
 		return r.view.gone(id) || handsOn
 	})
-	targets := client.Targets{Apart: t.action == spread || t.action == shed}
+	targets := client.Targets{Least: r.view.leastAfter(t.action, r.view.partner(record.Holders))}
 	if t.action == shed {
 		targets.Among = r.view.roomy
 	}
@@ -210,19 +216,26 @@ func (r *round) storeOrReplicate(ctx context.Context, t task, record ledger.Reco
 }
 
 func (r *round) replicate(ctx context.Context, t task, body []byte, targets client.Targets) error {
+	targets.Holders = r.view.holdersFor(t.Key)
 	receipts, err := r.cfg.Copies.Replicate(ctx, t.Copy, body, t.keep, targets)
 	if err != nil {
 		r.failing.Add(1)
 		return err
 	}
+	if len(receipts) == 0 && len(t.keep) == len(t.from) { // it has its two, so this must not end a round as hopeless
+		return fmt.Errorf("add a copy of %s: %w", t.Key, client.ErrNoRoom)
+	}
 	r.failing.Store(0)
-	r.moves <- move{t.duty, ledger.Move{Key: t.Key, Digest: t.Digest, From: t.from, Keep: t.keep, Add: receipts}}
+	r.moves <- move{duty: t.duty, Move: ledger.Move{Key: t.Key, Digest: t.Digest, From: t.from, Keep: t.keep, Add: receipts}}
 	return nil
 }
 
 func (r *round) reencode(ctx context.Context, t task) error {
-	record, _, err := r.cfg.Ledger.Record(t.Key)
-	if err != nil || record.Evicted() || slices.ContainsFunc(record.Holders, r.view.away.Has) {
+	if !r.awaitPromptCommits(ctx) {
+		return nil
+	}
+	record, saved, err := r.cfg.Ledger.Record(t.Key)
+	if !saved || record.Evicted() || slices.ContainsFunc(record.Holders, r.view.away.Has) {
 		return err
 	}
 	// A holder may have come back, or a viewer's request may have had it encoded meanwhile, or left it in memory.
@@ -234,18 +247,30 @@ func (r *round) reencode(ctx context.Context, t task) error {
 			return err
 		}
 	}
-	// The archive is asked whatever the record says, since that may be from an old backup.
-	if _, err := r.cfg.Archive.Get(ctx, t.Copy, record.Size, nil); err == nil {
+	if r.isArchived(ctx, t.Copy, record.Size) {
 		r.leaveToArchive(t, record)
 		return nil
 	} else if ctx.Err() != nil {
-		return err
+		return ctx.Err()
 	}
 	done, err := r.encodeAgain(ctx, t.Key)
 	if done {
 		r.succeed(t.duty)
+	} else if err != nil && ctx.Err() == nil {
+		r.reassignIfDraining(t, record)
 	}
 	return err
+}
+
+// isArchived asks for an object's size, and reads it only if this cluster's own folders lack it: a backup's may
+// have it. After the loss of half of the nodes, to read each would move a quarter of all bytes through the keeper. No
+// copy is dropped on this word alone, since a holder that returns reads the object before it sweeps its own.
+func (r *round) isArchived(ctx context.Context, c disk.Copy, size uint32) bool {
+	if r.cfg.Archive.Lists(ctx, c, size) {
+		return true
+	}
+	_, err := r.cfg.Archive.Get(ctx, c, size, nil)
+	return err == nil
 }
 
 // encodeAgain does nothing for a title that has been deleted.

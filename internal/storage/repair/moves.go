@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/sleep"
 	"github.com/wick-cluster/wick/internal/storage/disk"
@@ -36,6 +37,7 @@ const (
 type move struct {
 	duty
 	ledger.Move
+	successor member.ID // of a reassignment, which has no new copy
 }
 
 // movesInEntry is the most that one of this node's entries holds.
@@ -62,7 +64,7 @@ func (s *Service) turnOf(batch []move, took time.Duration) time.Duration {
 	}
 	var pressed time.Duration
 	for _, m := range batch {
-		if m.action == replace { // evictions and the like must keep up with viewers
+		if m.action == replace || m.action == spread || m.action == topUp { // evictions and the like must keep up with viewers
 			pressed += time.Second / pressedMoves
 		}
 	}
@@ -93,16 +95,20 @@ func (r *round) gather(ctx context.Context, rest time.Duration) (batch []move, o
 // commitBatch leaves a move that fails to the next survey, and its new copy to the sweep.
 func (r *round) commitBatch(ctx context.Context, batch []move) {
 	var command ledger.Command
-	var moves, evicted []move
+	var moves, evicted, reassigned []move
 	for _, m := range batch {
-		if m.action != evict {
+		switch {
+		case m.action == reassign:
+			command.Reassign = append(command.Reassign, ledger.Reassignment{Key: m.Key, Digest: m.Digest, From: m.From, Leaver: r.view.self, Successor: m.successor})
+			reassigned = append(reassigned, m)
+		case m.action != evict:
 			command.Moves, moves = append(command.Moves, m.Move), append(moves, m)
-		} else if !m.lost || !r.regainedCopy(m) {
+		case !m.lost || !r.regainedCopy(m):
 			command.Evict = append(command.Evict, ledger.Eviction{Key: m.Key, Digest: m.Digest, From: m.From})
 			evicted = append(evicted, m)
 		}
 	}
-	if len(moves)+len(evicted) == 0 {
+	if len(moves)+len(evicted)+len(reassigned) == 0 {
 		return
 	}
 	result, err := r.commit(ctx, command)
@@ -113,6 +119,10 @@ func (r *round) commitBatch(ctx context.Context, batch []move) {
 	}
 	r.count(ctx, moves, result.Moves)
 	r.count(ctx, evicted, result.Evicted)
+	r.count(ctx, reassigned, result.Reassigned)
+	if len(reassigned) > 0 {
+		r.log.Warn("the drain passes on segments that have no copy, and can't be encoded again", "segments", len(reassigned), "first", reassigned[0].Key.String())
+	}
 }
 
 // regainedCopy reports whether this node has a sound copy after all. While a move waits for its turn, the

@@ -8,13 +8,15 @@
 //
 // Service.Run runs these jobs side by side:
 //
-//	survey the disk, and mend what is amiss      survey.go, mend.go, moves.go
+//	survey the disk, and mend what is amiss      survey.go, mend.go, moves.go, reassign.go
 //	follow who is up, and who has room           watch.go
 //	read copies back to find rot                 scrub.go, evicted.go
 //	delete copies that no record names           sweep.go, surplus.go
 //	erase deleted titles                         erase.go, orphans.go, bucket.go
+//	write every segment through to the archive   upload.go, backfill.go
 //	move idle segments to the archive, and back  room.go, archive.go
-//	separate two copies that share a host        spread.go
+//	separate two copies that share a host or zone spread.go, zones.go
+//	give prepared segments extra copies          extra.go
 //	record copies that outlived their ledger     survivors.go
 package repair
 
@@ -96,6 +98,8 @@ type Config struct {
 	Demand  Coordinator
 	// SlotsAreShort, if set, reports whether viewers are getting less than they want.
 	SlotsAreShort func() bool
+	// CommitLag, if set, is for how long the coordinator has been unable to commit.
+	CommitLag func() time.Duration
 
 	Limits
 	SweepAfter time.Duration // how long a copy may wait for its record
@@ -113,20 +117,24 @@ type Service struct {
 	scrubbed prometheus.Counter
 	swept    prometheus.Counter
 
-	clusterView  atomic.Pointer[clusterView] // nil while this node can't tell who is up
-	wake         chan struct{}               // calls for a survey
-	lost         atomic.Int64                // copies that this node owes and lacks
-	sharedLosses atomic.Int64                // those of them that the other holder lacks too, and counts
-	unheld       atomic.Pointer[unheldCount]
-	unproven     atomic.Int64
-	wiped        atomic.Bool // the disk was empty at the start, and no survey has finished
-	toSweep      chan []stray
-	toErase      chan struct{}
-	toMakeRoom   chan struct{}
-	crowding     crowding
-	sweeping     atomic.Bool
-	walked       atomic.Bool // to the end of the disk, which tells the store how much it holds
-	lastLost     int         // as the last survey found
+	clusterView    atomic.Pointer[clusterView] // nil while this node can't tell who is up
+	wake           chan struct{}               // calls for a survey
+	lost           atomic.Int64                // copies that this node owes and lacks
+	sharedLosses   atomic.Int64                // those of them that the other holder lacks too, and counts
+	unheld         atomic.Pointer[unheldCount]
+	unproven       atomic.Int64
+	inOneZone      atomic.Pointer[zoneCount]
+	heldUntil      atomic.Pointer[time.Time] // since commits lag
+	wiped          atomic.Bool               // the disk was empty at the start, and no survey has finished
+	toSweep        chan []stray
+	toErase        chan struct{}
+	toMakeRoom     chan struct{}
+	crowding       crowding
+	uploading      sync.Map // disk.Copy to a channel that is closed when its upload ends
+	awaitingUpload atomic.Int64
+	sweeping       atomic.Bool
+	walked         atomic.Bool // to the end of the disk, which tells the store how much it holds
+	lastLost       int         // as the last survey found
 }
 
 // New prepares a service. Nothing happens until Run.
@@ -154,6 +162,10 @@ func New(cfg Config) *Service {
 	auto.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "wick_unproven_copies", Help: "Copies on this node that outlived their ledger, have no record, and are kept.",
 	}, func() float64 { return float64(s.unproven.Load()) })
+	auto.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "wick_archive_pending", Help: "Newly saved segments that this node has yet to write to the archive.",
+	}, func() float64 { return float64(s.awaitingUpload.Load()) })
+	cfg.Archive.SetUploader(s.upload)
 	s.repaired.WithLabelValues(recordAgain)
 	for a := range nothing {
 		s.repaired.WithLabelValues(a.String())
@@ -174,6 +186,7 @@ func (s *Service) Run(ctx context.Context) {
 	defer parts.Wait()
 	for _, part := range []func(context.Context){
 		s.watch, s.scrub, s.sweep, s.recordSurvivors, s.bequeathLost, s.eraseDeleted, s.spreadFresh,
+		s.writeThrough, s.backfillArchive,
 		s.makeRoom, s.tendArchive, s.searchArchive, s.scrubArchive, s.eraseLateUploads, s.recallWatched, s.cfg.Archive.Probe, s.cfg.Archive.KeepUses,
 	} {
 		parts.Go(func() { s.keepRunning(ctx, part) })
@@ -305,6 +318,7 @@ func (v *surveyor) report(ctx context.Context) (complete bool) {
 func (v *surveyor) publish() {
 	v.lost.Store(int64(v.lostHere) - v.regained.Load())
 	v.wiped.Store(false)
+	v.inOneZone.Store(&zoneCount{member.LayoutOf(v.view.members), v.sharingZone})
 	if v.lostHere > 0 && v.lostHere != v.lastLost {
 		v.log.Info("this disk has lost copies", "copies", v.lostHere)
 	}

@@ -25,6 +25,8 @@ const (
 	size     = 3000
 	poll     = 5 * time.Millisecond
 	patience = 20 * time.Second
+
+	sweepAfter = 200 * time.Millisecond
 )
 
 // cluster runs repair on every node. Its coordinator encodes a segment again on request.
@@ -48,9 +50,13 @@ func never(t *testing.T, happens func() bool, within time.Duration) {
 	}
 }
 
+func emptyCluster(t *testing.T, hosts ...string) *cluster {
+	return &cluster{Cluster: copiestest.InMemory(t, hosts...), t: t, services: map[member.ID]*repair.Service{}, stops: map[member.ID]func(){}}
+}
+
 // newCluster saves a few segments on each pair of nodes that are on different hosts.
 func newCluster(t *testing.T, hosts ...string) *cluster {
-	c := &cluster{Cluster: copiestest.InMemory(t, hosts...), t: t, services: map[member.ID]*repair.Service{}, stops: map[member.ID]func(){}}
+	c := emptyCluster(t, hosts...)
 	for a := range hosts {
 		for b := range a {
 			if hosts[a] != hosts[b] {
@@ -79,7 +85,7 @@ func (c *cluster) start(id member.ID) {
 	n := c.Node(id)
 	cfg := repair.Config{
 		Self: id, Net: c.Peers.Net(id), Ledger: c.Ledger, Store: n.Store, Copies: n.Service, Archive: n.Archive, Commit: c, Demand: line{c, id},
-		Limits: repair.Limits{Grace: 50 * time.Millisecond}, SweepAfter: 200 * time.Millisecond, Poll: poll, Metrics: n.Metrics,
+		Limits: repair.Limits{Grace: 50 * time.Millisecond}, SweepAfter: sweepAfter, Poll: poll, Metrics: n.Metrics,
 	}
 	if c.tune != nil {
 		c.tune(&cfg)

@@ -50,7 +50,7 @@ func (s *archiveSearch) isDue() bool {
 	if view == nil || view.keeper() != view.self || view.restoring || !s.cfg.Archive.Writable() {
 		return false
 	}
-	if s.cfg.Ledger.AwaitsRestore(s.cfg.Copies.History()) {
+	if s.cfg.Ledger.AwaitsBackup(s.cfg.Copies.History()) {
 		return false
 	}
 	return s.noted == nil || s.cfg.Ledger.ArchiveIsUnsearched()
@@ -119,7 +119,7 @@ func (s *archiveSearch) namesUnknownAt(ctx context.Context, version uint64) (nam
 	slices.Sort(names)
 	return slices.DeleteFunc(slices.Compact(names), func(name media.TitleID) bool {
 		isUnchanged := knowsChanges && !changed[name.Base()]
-		return isUnchanged && !s.cfg.Ledger.HasLost(name) && s.cfg.Ledger.HasEvicted(name)
+		return isUnchanged && !s.cfg.Ledger.HasLost(name) && s.cfg.Ledger.HasRecords(name)
 	}), nil
 }
 
@@ -131,14 +131,16 @@ func (s *Service) recordTrack(ctx context.Context, name media.TitleID) error {
 	if s.cfg.Ledger.Deleted(name) {
 		return nil
 	}
+	s.cfg.Copies.AwaitRecorders(ctx)
 	return s.recordListed(ctx, func(folder ledger.Archive, visit func(ledger.Object) bool) error {
-		return s.cfg.Archive.ListTrack(ctx, folder, name, s.isUnsaved, visit)
+		return s.cfg.Archive.ListTrack(ctx, folder, name, s.lacksHash, visit)
 	})
 }
 
 // recordIfEvicted runs before each save. A bucket that fails stops no viewer, so the save goes on regardless.
 func (s *Service) recordIfEvicted(ctx context.Context, key media.Key) {
-	if !s.cfg.Ledger.ArchiveIsUnsearched() || !s.cfg.Archive.Writable() || !s.isUnsaved(key) {
+	_, fault := s.cfg.Archive.State() // earlier folders can be read before this node's own is listed
+	if !s.cfg.Ledger.ArchiveIsUnsearched() || fault != "" || !s.lacksHash(key) {
 		return
 	}
 	ctx, cancel := context.WithTimeout(ctx, lookupPatience)
@@ -148,10 +150,10 @@ func (s *Service) recordIfEvicted(ctx context.Context, key media.Key) {
 	})
 }
 
-// isUnsaved counts a failed read as yes, since the ledger refuses a second record anyway.
-func (s *Service) isUnsaved(key media.Key) bool {
-	_, saved, _ := s.cfg.Ledger.Record(key)
-	return !saved
+// lacksHash counts a failed read as yes, since the ledger refuses a second record anyway.
+func (s *Service) lacksHash(key media.Key) bool {
+	known, _ := s.cfg.Ledger.HasHash(key)
+	return !known
 }
 
 // recordListed gives records to the objects that a listing finds in any of this cluster's folders.

@@ -5,11 +5,11 @@ import (
 	"errors"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/wick-cluster/wick/internal/bucket/buckettest"
-	"github.com/wick-cluster/wick/internal/known"
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/media"
 	"github.com/wick-cluster/wick/internal/storage/copies/copiestest"
@@ -60,14 +60,19 @@ func TestASaveFindsAnEvictedSegmentBeforeTheSearchDoes(t *testing.T) {
 		stop()
 	}
 	c.Import(copiestest.Length)
+	c.requireSaveFindsEvicted()
+}
+
+// requireSaveFindsEvicted saves other bytes for the first segment, which must get the archived ones.
+func (c archived) requireSaveFindsEvicted() {
 	first := c.segments[0]
 	other := copiestest.NewSegment(int(first.Key.Index), size+1)
-	require.Eventually(t, func() bool { // a save outwaits no bucket that stalls
-		_, _ = c.Node(3).Save(t.Context(), other.Key, other.Body, media.Start, 2)
+	require.Eventually(c.t, func() bool { // a save outwaits no bucket that stalls
+		_, _ = c.Node(3).Save(c.t.Context(), other.Key, other.Body, media.Start, 2)
 		_, saved, _ := c.Ledger.Record(first.Key)
 		return saved
 	}, patience, poll)
-	require.Equal(t, first.Digest, c.Record(first).Digest)
+	require.Equal(c.t, first.Digest, c.Record(first).Digest)
 }
 
 func TestATitleThatIsImportedBeforeTheKeepersFirstListingGetsItsEvictedSegmentsBack(t *testing.T) {
@@ -86,15 +91,15 @@ func TestASaveBeforeTheKeepersFirstListingFindsAnEvictedSegment(t *testing.T) {
 	t.Parallel()
 	c := newArchived(t, buckettest.Start(t))
 	c.stopAndLoseTitle()
+	c.tune = func(cfg *repair.Config) { cfg.Poll = time.Hour } // so the keeper lists nothing
+	c.startAll()
+	var boot ledger.Command // which every node commits before it takes an import
+	c.Ledger.NoteColdStart(&boot, 1, true)
+	c.Apply(boot)
 	c.Import(copiestest.Length)
 	c.Node(3).Announced(c.History())
-	first := c.segments[0]
-	other := copiestest.NewSegment(int(first.Key.Index), size+1)
-	claim, err := c.Node(3).Save(t.Context(), other.Key, other.Body, media.Start, 2)
-	require.NoError(t, err)
-	c.Claim(other, claim.Receipts)
-	record := c.Record(first)
-	known.Bug(t, "Not equal", func(t require.TestingT) { require.Equal(t, first.Digest, record.Digest) })
+	c.requireSaveFindsEvicted()
+	require.EqualValues(t, 1, c.Ledger.Records(), "no listing has found the others")
 }
 
 // losingAnAdoption fails the first command that gives evicted segments their records, as an election would.

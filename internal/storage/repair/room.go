@@ -55,7 +55,7 @@ func (s *Service) makeRoom(ctx context.Context) {
 func (v *surveyor) findRoom(ctx context.Context) {
 	began, idlest, evicts := time.Now(), v.cfg.Archive.Idlest(maxStrays), v.mustEvict()
 	v.walk(ctx, func(c found) {
-		isStray := c.verdict == copies.Surplus || c.verdict == copies.Unsaved
+		isStray := c.verdict == copies.Surplus || c.verdict == copies.Unsaved || c.verdict == copies.Pruned
 		switch {
 		case c.verdict == copies.Owed && evicts:
 			idlest.Offer(c.Copy, c.record.Size, v.view.partner(c.record.Holders))

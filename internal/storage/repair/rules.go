@@ -6,11 +6,13 @@ import (
 	"slices"
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
+	"github.com/wick-cluster/wick/internal/media"
 )
 
 // clusterView is the cluster as one node sees it. It is never modified. Each node is in one of three states:
 //   - It is up if it answers, and its disk does not hang.
-//   - It is away if it has been down for less than the grace period. Its copies still count.
+//   - It is away if it has been down for less than the grace period, which is longer for a whole zone. Its
+//     copies still count.
 //   - Otherwise it is gone, and its copies are replaced. A removed node, or a draining one that is down, gets no
 //     grace.
 type clusterView struct {
@@ -22,6 +24,8 @@ type clusterView struct {
 	noArchive          member.Set // nodes that lack the archive which others have
 	short              bool       // this node is running out of room
 	restoring          bool       // so that the end of a restore brings a survey
+	zonesUnsettled     bool       // a whole zone is away, or has only just returned
+	hasArchive         bool       // so that no segment needs extra copies
 }
 
 func (p *clusterView) equal(q *clusterView) bool {
@@ -29,19 +33,24 @@ func (p *clusterView) equal(q *clusterView) bool {
 		return p == q
 	}
 	return bytes.Equal(p.up, q.up) && bytes.Equal(p.away, q.away) && bytes.Equal(p.draining, q.draining) &&
-		len(p.members) == len(q.members) && p.restoring == q.restoring && p.short == q.short &&
+		slices.Equal(p.members, q.members) && p.zonesUnsettled == q.zonesUnsettled && p.restoring == q.restoring && p.short == q.short &&
 		bytes.Equal(p.sick, q.sick) && bytes.Equal(p.tight, q.tight) && bytes.Equal(p.roomy, q.roomy) &&
-		bytes.Equal(p.noArchive, q.noArchive)
+		bytes.Equal(p.noArchive, q.noArchive) && p.hasArchive == q.hasArchive
 }
 
 func (p *clusterView) gone(id member.ID) bool { return !p.up.Has(id) && !p.away.Has(id) }
 
-func (p *clusterView) host(id member.ID) string {
+func (p *clusterView) member(id member.ID) member.Member {
 	i, ok := slices.BinarySearchFunc(p.members, id, func(m member.Member, id member.ID) int { return cmp.Compare(m.ID, id) })
 	if !ok {
-		return ""
+		return member.Member{}
 	}
-	return p.members[i].Host
+	return p.members[i]
+}
+
+// separation is how far this node is from another.
+func (p *clusterView) separation(id member.ID) member.Separation {
+	return p.member(p.self).SeparationFrom(p.member(id))
 }
 
 // keeper is the one node that looks after the archive, and the segments which have no live holder.
@@ -68,12 +77,11 @@ func (p *clusterView) fitnessAsKeeper(id member.ID) int {
 	return 3
 }
 
-// hasRoom reports whether a node besides the holders could take a copy, off this node's host if
-// that is asked for.
-func (p *clusterView) hasRoom(holders []member.ID, elsewhere bool) bool {
-	home := p.host(p.self)
+// hasRoom reports whether a node besides the holders could take a copy, at least so far from this node.
+func (p *clusterView) hasRoom(holders []member.ID, least member.Separation) bool {
+	self := p.member(p.self)
 	return slices.ContainsFunc(p.members, func(m member.Member) bool {
-		if elsewhere && m.Host == home {
+		if self.SeparationFrom(m) < least {
 			return false
 		}
 		takesCopies := p.up.Has(m.ID) && !p.draining.Has(m.ID) && !p.tight.Has(m.ID)
@@ -82,10 +90,31 @@ func (p *clusterView) hasRoom(holders []member.ID, elsewhere bool) bool {
 }
 
 // canShed reports whether a roomy node could share a segment with its other holder.
-func (p *clusterView) canShed(partner member.ID) bool {
+func (p *clusterView) canShed(holders []member.ID, partner member.ID) bool {
+	other, least := p.member(partner), p.leastAfter(shed, partner)
 	return slices.ContainsFunc(p.members, func(m member.Member) bool {
-		return p.roomy.Has(m.ID) && !p.draining.Has(m.ID) && m.Host != p.host(partner)
+		return p.roomy.Has(m.ID) && !p.draining.Has(m.ID) && other.SeparationFrom(m) >= least && !slices.Contains(holders, m.ID)
 	})
+}
+
+// leastAfter is how far apart the copies must lie once this node has handed its own on. A move that only
+// levels the disks must not bring them closer.
+func (p *clusterView) leastAfter(a action, partner member.ID) member.Separation {
+	switch a {
+	case spread:
+		return p.separation(partner) + 1
+	case shed:
+		return max(member.TwoHosts, p.separation(partner))
+	}
+	return member.SameHost
+}
+
+// spreads reports whether this node should hand its copy on, because the other lies too close.
+func (p *clusterView) spreads(holders []member.ID, partner member.ID) bool {
+	if p.separation(partner) == member.SameHost {
+		return p.self < partner && p.hasRoom(holders, member.TwoHosts)
+	}
+	return p.leavesZone(partner) && !p.zonesUnsettled && p.hasRoom(holders, member.TwoZones)
 }
 
 // action is what a node does for a segment.
@@ -96,11 +125,13 @@ const (
 	refetch                 // this node's copy is bad: get it from the other holder
 	replace                 // the other holder is gone: give a copy to a new one
 	drain                   // this node is being emptied: hand its copy on
-	spread                  // both copies are on one host: hand this one to another
+	spread                  // both copies are on one host, or in one zone: hand this one to another
 	shed                    // this node is running out of room: hand its copy to one that has plenty
 	reinstate               // a holder lacks its copy, and this node has one to spare: take its place
 	evict                   // this node's disk is crowded: leave the segment to the archive
 	recall                  // a viewer has asked for an evicted segment: give it two holders again
+	reassign                // this node is being emptied, and no copy can be had: let another owe it
+	topUp                   // a segment with extra copies lacks some, or names a holder that is gone: see extra.go
 	nothing
 )
 
@@ -108,7 +139,7 @@ const (
 const recordAgain = "record"
 
 func (a action) String() string {
-	return [...]string{"reencode", "refetch", "replace", "drain", "spread", "shed", "reinstate", "evict", "recall", "nothing"}[a]
+	return [...]string{"reencode", "refetch", "replace", "drain", "spread", "shed", "reinstate", "evict", "recall", "reassign", "top_up", "nothing"}[a]
 }
 
 // duty is what one segment means for one node.
@@ -119,16 +150,16 @@ type duty struct {
 }
 
 // judge gives this node's duty to a segment. sound says that it has a good copy of its own.
-func (p *clusterView) judge(holders []member.ID, sound bool) duty {
+func (p *clusterView) judge(key media.Key, holders []member.ID, sound bool) duty {
 	var mine bool
 	var up, away int // of the other holders
-	var partner member.ID
+	partner := p.partner(holders)
 	for _, id := range holders {
 		switch {
 		case id == p.self:
 			mine = true
 		case p.up.Has(id):
-			up, partner = up+1, id
+			up++
 		case p.away.Has(id):
 			away++
 		}
@@ -141,15 +172,17 @@ func (p *clusterView) judge(holders []member.ID, sound bool) duty {
 		return duty{action: nothing}
 	case !mine || !sound:
 		return duty{action: recovery(up, away), lost: mine && up > 0}
-	case up == 0 && away == 0 && p.hasRoom(holders, false):
+	case up == 0 && away == 0 && p.hasRoom(holders, member.SameHost):
 		return duty{action: replace}
 	case up == 0:
 		return duty{action: nothing}
-	case p.draining.Has(p.self) && p.hasRoom(holders, false):
+	case p.draining.Has(p.self) && p.canLeave(holders):
 		return duty{action: drain}
-	case up == 1 && p.self < partner && p.host(partner) == p.host(p.self) && p.hasRoom(holders, true):
+	case away == 0 && p.spreads(holders, partner):
 		return duty{action: spread}
-	case p.short && p.canShed(partner):
+	case p.topsUp(key, holders):
+		return duty{action: topUp}
+	case p.short && p.canShed(holders, partner):
 		return duty{action: shed}
 	default:
 		return duty{action: nothing}

@@ -8,6 +8,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
+	"github.com/wick-cluster/wick/internal/media"
 )
 
 func TestOneLiveNodeCountsEachShortSegment(t *testing.T) {
@@ -44,7 +45,7 @@ func TestOneLiveNodeCountsEachShortSegment(t *testing.T) {
 			}
 			isHolder := id == holders[0] || id == holders[1]
 			has := isHolder && id != damaged
-			d := view.judge(holders, has)
+			d := view.judge(media.Key{}, holders, has)
 			if has {
 				sound++
 			}

@@ -9,8 +9,8 @@ import (
 	"github.com/wick-cluster/wick/internal/storage/disk"
 )
 
-// spreadFresh parts the copies that a viewer's save has left on one host. A survey would too, but on a
-// large disk the next one is hours away.
+// spreadFresh parts the copies that a viewer's save has left on one host, or in one zone, and gives a prepared
+// segment its extra copies. A survey would too, but on a large disk the next one is hours away.
 func (s *Service) spreadFresh(ctx context.Context) {
 	fresh := map[disk.Copy]time.Time{}
 	for rest := s.cfg.Poll; sleep.UntilTick(ctx, rest); {
@@ -42,7 +42,8 @@ func (s *Service) spreadFresh(ctx context.Context) {
 func (s *Service) toSpread(view *clusterView, fresh map[disk.Copy]time.Time) (tasks []task) {
 	for c, stored := range fresh {
 		record, mine, _ := s.cfg.Copies.Owes(c) // a survey reports a ledger that can't be read
-		if d := view.judge(record.Holders, true); mine && d.action == spread {
+		d := view.judge(c.Key, record.Holders, true)
+		if isUnfinished := d.action == spread || d.action == topUp; mine && isUnfinished {
 			tasks = append(tasks, task{Copy: c, duty: d})
 		} else if mine || time.Since(stored) > s.cfg.SweepAfter {
 			delete(fresh, c)

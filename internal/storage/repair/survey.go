@@ -25,13 +25,14 @@ type surveyor struct {
 	toShed  int64  // bytes
 	leaving uint64 // bytes of surplus copies
 
-	unlisted   []*disk.UnlistedError  // the folders that the walk missed
-	lookups    int                    // the survey's cost
-	lostHere   int                    // copies that it counted as lost
-	strays     []stray                // for the sweep
-	surplus    []disk.Copy            // whose holders are yet to be asked
-	unrecorded map[media.TitleID]bool // the titles of copies that are unproven
-	unproven   int                    // and how many such copies there are
+	unlisted    []*disk.UnlistedError  // the folders that the walk missed
+	lookups     int                    // the survey's cost
+	lostHere    int                    // copies that it counted as lost
+	sharingZone uint64                 // segments with both copies in this zone, of which this node should move its own
+	strays      []stray                // for the sweep
+	surplus     []disk.Copy            // whose holders are yet to be asked
+	unrecorded  map[media.TitleID]bool // the titles of copies that are unproven
+	unproven    int                    // and how many such copies there are
 }
 
 func (s *Service) newSurveyor(view *clusterView) *surveyor {
@@ -73,9 +74,12 @@ func (v *surveyor) survey(ctx context.Context, exact bool) {
 
 // assign hands a copy to the round, if anything is to be done for it.
 func (v *surveyor) assign(ctx context.Context, c disk.Copy, r ledger.Record, sound bool) {
-	d := v.view.judge(r.Holders, sound)
+	d := v.view.judge(c.Key, r.Holders, sound)
 	if d.lost {
 		v.lostHere++
+	}
+	if sound && v.view.leavesZone(v.view.partner(r.Holders)) {
+		v.sharingZone++
 	}
 	if d.action == shed {
 		if v.toShed <= 0 || v.shedding == maxStrays {
@@ -130,7 +134,7 @@ func (v *surveyor) walk(ctx context.Context, visit func(found)) (whole bool) {
 		switch verdict {
 		case copies.Deleted: // an old folder has come back
 			signal(v.toErase)
-		case copies.Surplus:
+		case copies.Surplus, copies.Pruned:
 			v.leaving += uint64(r.Size)
 		case copies.Owed:
 			bytes += uint64(r.Size)
@@ -163,7 +167,7 @@ func (v *surveyor) walkDisk(ctx context.Context) (sound uint64) {
 		case c.verdict == copies.Unproven:
 			v.unproven, v.unrecorded[c.Key.Title] = v.unproven+1, true
 		case len(v.strays) >= maxStrays:
-		case c.verdict == copies.Unsaved:
+		case c.verdict == copies.Unsaved, c.verdict == copies.Pruned:
 			v.strays = append(v.strays, stray{c.Copy, c.verdict})
 		default:
 			v.surplus = append(v.surplus, c.Copy)
@@ -208,7 +212,7 @@ func (r *round) findUnheld(ctx context.Context) {
 	r.check(r.cfg.Ledger.Scan(nil, func(key media.Key, record ledger.Record) bool {
 		if !record.Evicted() && !slices.ContainsFunc(record.Holders, r.view.up.Has) {
 			count.segments++
-			if d := r.view.judge(record.Holders, false); d.action != nothing {
+			if d := r.view.judge(key, record.Holders, false); d.action != nothing {
 				r.submit(ctx, task{Copy: disk.Copy{Key: key, Digest: record.Digest}, duty: d})
 			}
 		}

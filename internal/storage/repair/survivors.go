@@ -118,7 +118,7 @@ func (r *recorder) recordAll(ctx context.Context, titles map[media.TitleID]bool)
 		if err != nil || !titles[c.Key.Title] {
 			continue
 		}
-		if _, saved, err := r.cfg.Ledger.Record(c.Key); saved || err != nil {
+		if known, err := r.cfg.Ledger.HasHash(c.Key); known || err != nil {
 			continue
 		}
 		batch = append(batch, c)

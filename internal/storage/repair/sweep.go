@@ -12,7 +12,7 @@ import (
 )
 
 // A sweep deletes strays, which are copies that no record names. They are left by the losers of a hedge, by leases
-// of a deposed coordinator, and by moves to other nodes. But a copy also has no record while its claim is on the
+// of a deposed coordinator, by moves to other nodes, and by pruning. But a copy also has no record while its claim is on the
 // way to the log, and a paused worker may send that claim at any later time. So a sweep takes these steps:
 //
 //  1. It condemns the copies, and waits a while. The wait only spares honest claims a retry.
@@ -99,14 +99,21 @@ func (s *Service) sweepAway(ctx context.Context, strays []stray) (needed []disk.
 			return needed, err
 		}
 	}
+	isPruned := func(c stray) bool { return c.verdict == copies.Pruned }
+	if len(strays) < maxStrays && slices.ContainsFunc(strays, isPruned) { // the operator wants the room, all of it
+		return needed, s.purge(ctx, newPacer(len(s.cfg.Net.Members())))
+	}
 	return needed, s.cfg.Store.Compact()
 }
 
 func (s *Service) deleteAll(strays []stray) error {
-	surplus := 0
+	deleted := map[copies.Verdict]int{}
 	defer func() {
-		if surplus > 0 {
+		if surplus := deleted[copies.Surplus]; surplus > 0 {
 			s.log.Info("deleted surplus copies, whose holders or archive have theirs", "copies", surplus)
+		}
+		if pruned := deleted[copies.Pruned]; pruned > 0 {
+			s.log.Info("deleted the copies of pruned segments", "copies", pruned)
 		}
 	}()
 	for _, c := range strays {
@@ -117,9 +124,8 @@ func (s *Service) deleteAll(strays []stray) error {
 		if swept {
 			s.swept.Inc()
 			s.cfg.Archive.Forget(c.Copy)
-			if c.verdict == copies.Surplus {
-				surplus++
-			} else {
+			deleted[c.verdict]++
+			if c.verdict == copies.Unsaved {
 				s.log.Info("deleted a copy that was never saved", "copy", c.String())
 			}
 		}

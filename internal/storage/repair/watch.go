@@ -2,26 +2,40 @@ package repair
 
 import (
 	"context"
-	"time"
+	"sync/atomic"
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
+	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/sleep"
 )
 
-// watch keeps the view of the cluster current. It calls for a survey when that changes or a read meets
-// damage, and for room when the disk becomes crowded.
+// watch keeps the view of the cluster current. It calls for a survey when that changes, a restore ends, segments
+// are pruned or a read meets damage, and for room when the disk becomes crowded.
 func (s *Service) watch(ctx context.Context) {
-	downSince := map[member.ID]time.Time{}
+	absent := newAbsences()
 	damaged, crowded := 0, false
+	// A restore can begin and end between two looks, and so change no view. Its records may name copies that are gone.
+	var restoreBegan, pruned atomic.Bool
+	s.cfg.Ledger.Watch(func(c ledger.Change) {
+		if c.Settings && s.cfg.Ledger.Restorer() != member.None {
+			restoreBegan.Store(true)
+		}
+		if c.Pruned {
+			pruned.Store(true)
+		}
+	})
 	for ok := true; ok; ok = sleep.UntilTick(ctx, s.cfg.Poll) {
-		view := s.look(downSince)
+		s.watchCommits()
+		view := s.look(absent)
 		changed := !view.equal(s.clusterView.Load())
 		if changed {
 			s.clusterView.Store(view)
 		}
 		wasDamaged, wasCrowded := damaged, crowded
 		damaged = s.cfg.Copies.DamageCount()
-		if changed || damaged > wasDamaged {
+		restored := s.cfg.Ledger.Restorer() == member.None && restoreBegan.Swap(false)
+		mayDrop := !s.sweeping.Load() && pruned.Swap(false) // a survey hands nothing to a sweep that is busy
+		if changed || restored || mayDrop || damaged > wasDamaged {
 			signal(s.wake)
 		}
 		crowded = s.mustMakeRoom()
@@ -40,10 +54,10 @@ func signal(bell chan<- struct{}) {
 
 // look returns nil when this node is the one out of touch: time spent so says nothing about
 // how long the others have been away.
-func (s *Service) look(downSince map[member.ID]time.Time) *clusterView {
+func (s *Service) look(absent *absences) *clusterView {
 	up := s.cfg.Demand.UpNodes()
 	if !up.Has(s.cfg.Self) || !s.cfg.Copies.Ready() {
-		clear(downSince)
+		*absent = *newAbsences()
 		return nil
 	}
 	view := &clusterView{self: s.cfg.Self, members: s.cfg.Net.Members()}
@@ -52,9 +66,8 @@ func (s *Service) look(downSince map[member.ID]time.Time) *clusterView {
 	}
 	outlook := s.cfg.Copies.Room()
 	view.sick = outlook.NoCopies
-	if s.cfg.Ledger.Has(member.Version7) { // older nodes would choose another keeper
-		view.noArchive = outlook.NoArchive
-	}
+	view.noArchive = outlook.NoArchive
+	view.hasArchive = s.cfg.Archive.Reach().IsWritten
 	view.tight, view.short = outlook.NoRepair, outlook.Short.Has(s.cfg.Self)
 	if view.short {
 		view.roomy = outlook.Roomy
@@ -65,16 +78,9 @@ func (s *Service) look(downSince map[member.ID]time.Time) *clusterView {
 		}
 		if up.Has(m.ID) && !outlook.Stalled.Has(m.ID) {
 			view.up.Add(m.ID)
-			delete(downSince, m.ID)
-			continue
-		}
-		if downSince[m.ID].IsZero() {
-			downSince[m.ID] = time.Now()
-		}
-		if time.Since(downSince[m.ID]) < s.cfg.Grace && !view.draining.Has(m.ID) {
-			view.away.Add(m.ID)
 		}
 	}
+	absent.update(view, s.cfg.Grace)
 	if !view.up.Has(s.cfg.Self) {
 		return nil
 	}

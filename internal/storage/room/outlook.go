@@ -45,6 +45,8 @@ type Outlook struct {
 	// Lasts is how long Bytes will last at the viewers' recent pace, or zero if they add nothing
 	// that an archive does not make room for, or have not been at it for long enough to tell.
 	Lasts time.Duration `cbor:"9,keyasint,omitempty"`
+	// Burst says that Lasts rests on only some minutes of that pace.
+	Burst bool `cbor:"40,keyasint,omitempty"`
 
 	// Sharers counts the nodes on each node's file system, for those that evict and are not alone.
 	Sharers map[member.ID]int `cbor:"10,keyasint,omitempty"`
@@ -52,6 +54,10 @@ type Outlook struct {
 	ArchiveFault string `cbor:"11,keyasint,omitempty"`
 	// NoArchive has the nodes that were started without an archive, if others have one.
 	NoArchive member.Set `cbor:"30,keyasint,omitempty"`
+	// InOneZone counts the segments that have both copies in one zone. CountedIn is zero unless all nodes have
+	// counted them in the same zones.
+	InOneZone uint64        `cbor:"31,keyasint,omitempty"`
+	CountedIn member.Layout `cbor:"32,keyasint,omitempty"`
 }
 
 // volume is a file system, as one Disk, and the nodes on it.
@@ -65,9 +71,16 @@ func Assess(nodes []Node) Outlook {
 	var o Outlook
 	var sick []Node
 	open := 0
+	if len(nodes) > 0 {
+		o.CountedIn = nodes[0].CountedIn
+	}
 	for _, n := range nodes {
 		if n.takesViewers() {
 			open++
+		}
+		o.InOneZone += n.InOneZone
+		if n.CountedIn != o.CountedIn {
+			o.CountedIn = 0
 		}
 		if n.Stalled {
 			o.Stalled.Add(n.ID)
@@ -219,4 +232,5 @@ func (o *Outlook) forecast(volumes []*volume) {
 	if !trend && o.Lasts > burstHorizon {
 		o.Lasts = 0
 	}
+	o.Burst = !trend && o.Lasts > 0
 }

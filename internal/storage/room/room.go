@@ -6,6 +6,8 @@
 // reserve for the ledger.
 package room
 
+import "github.com/wick-cluster/wick/internal/cluster/member"
+
 // Disk is what one node says of the disk that holds its copies. The zero value is a sound disk of
 // unknown size, which is how a node that does not say is treated.
 type Disk struct {
@@ -28,6 +30,9 @@ type Disk struct {
 	ArchiveFault string `cbor:"11,keyasint,omitempty"`
 	// ArchiveUnread says why it can't read an earlier location, which stops no eviction.
 	ArchiveUnread string `cbor:"13,keyasint,omitempty"`
+	// InOneZone is the node's share of the segments that have both copies in one zone, if the zones are CountedIn.
+	InOneZone uint64        `cbor:"14,keyasint,omitempty"`
+	CountedIn member.Layout `cbor:"15,keyasint,omitempty"`
 }
 
 const hour = 3600 // seconds

@@ -9,7 +9,7 @@ info:
     Every change is durable once it is answered, and safe to repeat after a 503.
     The answer to every GET under /api/v1 has the header `Wick-Place`. A change that would release a title, lift or widen its dates,
     replace or delete its media, or undelete it must send that back, and then undoes nothing that was decided since.
-    The URLs that viewers use are in http.md.
+    The URLs that viewers use are in viewers/http.md.
 security: [{token: []}]
 paths:
   /readyz:
@@ -19,7 +19,7 @@ paths:
       summary: Says whether the node has caught up and serves
       security: []
       parameters:
-        - {name: for, in: query, description: With commands a node that only waits for a restore is ready too., schema: {type: string, enum: [commands]}}
+        - {name: for, in: query, description: With commands a node that only waits for a restore is ready too. With saved so is one that has no majority but still serves saved segments., schema: {type: string, enum: [commands, saved]}}
       responses:
         "200": {description: It does., content: {text/plain: {}}}
         "503": {description: "It does not, for this reason.", content: {text/plain: {}}}

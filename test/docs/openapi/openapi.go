@@ -117,7 +117,11 @@ func parameters(o *api.Operation) (list []*yaml.Node) {
 		for _, value := range p.Values {
 			values = append(values, &yaml.Node{Kind: yaml.ScalarNode, Value: value}) // with no tag, so that 1 is a number
 		}
-		list = append(list, oneLine("name", p.Name, "in", "query", "schema", oneLine("type", p.Type, "enum", values), "description", p.Description))
+		schema := oneLine("type", p.Type, "enum", values)
+		if p.Type == "array" {
+			extend(schema, "items", oneLine("type", "string"))
+		}
+		list = append(list, oneLine("name", p.Name, "in", "query", "schema", schema, "description", p.Description))
 	}
 	if o.Request == reflect.TypeFor[api.CSV]() {
 		list = append(list, reference("parameters/protect"))

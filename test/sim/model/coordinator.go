@@ -8,6 +8,7 @@ import (
 	"github.com/wick-cluster/wick/internal/dispatch/inbox"
 	"github.com/wick-cluster/wick/internal/dispatch/prewarm"
 	"github.com/wick-cluster/wick/internal/dispatch/queue"
+	"github.com/wick-cluster/wick/internal/dispatch/sharing"
 	"github.com/wick-cluster/wick/internal/dispatch/wire"
 	"github.com/wick-cluster/wick/internal/encode"
 	"github.com/wick-cluster/wick/internal/ledger"
@@ -24,8 +25,6 @@ type Clock interface {
 // CoordinatorHost is what surrounds a coordinator.
 type CoordinatorHost interface {
 	Clock
-	// Leads reports whether the term still lasts.
-	Leads() bool
 	Order(to member.ID, orders wire.Orders, hurry bool)
 	Answer(to member.ID, answers wire.Answers, hurry bool)
 	// Commit proposes a batch. done gets nil if the outcome is unknown.
@@ -38,16 +37,19 @@ type CoordinatorHost interface {
 // Ledger is what a coordinator reads of the replicated state.
 type Ledger interface {
 	inbox.Ledger
-	prewarm.Ledger
+	sharing.Ledger
 }
 
-// Coordinator drives the queue of one term.
+// Coordinator drives the queue of one lease of a share.
 type Coordinator struct {
 	Queue   *queue.Queue
 	Planner *prewarm.Planner
 
 	host   CoordinatorHost
-	epoch  member.Epoch
+	node   *Scheduler
+	link   *sharing.Link
+	ledger Ledger
+	titles sharing.Titles // the planner's
 	inbox  *inbox.Inbox
 	posted []func(now time.Time) (things int) // for the next round
 
@@ -60,8 +62,8 @@ type Coordinator struct {
 func NewCoordinator(host CoordinatorHost, l Ledger, config queue.Config) *Coordinator {
 	now := host.Time()
 	return &Coordinator{
-		Queue: queue.New(now, config), Planner: prewarm.New(now, l),
-		host: host, epoch: config.Epoch, inbox: inbox.New(now, config.Epoch, l, costWithDecoders), nextTick: now, busyUntil: now,
+		Queue: queue.New(now, config), ledger: l, link: sharing.NewLink(now, config.Lease),
+		host: host, inbox: inbox.New(now, config.Epoch, l, costWithDecoders), nextTick: now, busyUntil: now,
 	}
 }
 
@@ -76,23 +78,39 @@ func costWithDecoders(p encode.Part) encode.Cost {
 	return cost
 }
 
-// Begin announces the term to the nodes from 1 to count, and runs the first round.
-func (c *Coordinator) Begin(count int) {
-	members := make([]member.Member, count)
-	for i := range members {
-		members[i].ID = member.ID(i + 1)
-		c.host.Order(members[i].ID, wire.Orders{Epoch: c.epoch}, true)
-		c.host.Answer(members[i].ID, wire.Answers{Epoch: c.epoch}, true)
+// begin announces the queue to the members, and runs the first round.
+func (c *Coordinator) begin(node *Scheduler) {
+	c.node = node
+	members, table, own := node.members(), node.host.Shares(), c.Queue.Authority()
+	for _, m := range members {
+		if table.OfWorker(m.ID) == own.Share {
+			c.host.Order(m.ID, wire.OrdersOf(own), true)
+		}
+		c.host.Answer(m.ID, wire.AnswersOf(own), true)
 	}
 	c.Queue.SetMembers(members)
+	c.inbox.Publish(inbox.Pulse{At: c.host.Time(), Authority: own})
+	c.followTitles()
 	c.round()
 }
 
-// Receive takes a node's message, and reports whether the host should call Wake. quorumAge is the time since a
-// majority last followed this coordinator.
-func (c *Coordinator) Receive(from member.ID, m *wire.Uplink, quorumAge time.Duration) (pressing bool) {
+// Lasts reports whether its node still runs the queue.
+func (c *Coordinator) Lasts() bool { return c.node.Coordinator == c }
+
+// followTitles begins a planner for the share's titles, if those have changed.
+func (c *Coordinator) followTitles() {
+	if titles := sharing.TitlesOf(c.node.host.Shares(), c.Queue.Authority().Share); c.Planner == nil || titles != c.titles {
+		c.Planner, c.titles = prewarm.New(c.host.Time(), titles.Within(c.ledger)), titles
+	}
+}
+
+// Keep gives the settings that the planner has for the ledger.
+func (c *Coordinator) Keep() []ledger.Setting { return c.titles.Kept(c.Planner.Keep(c.host.Time())) }
+
+// receive takes a node's message, and reports whether the host should call Wake.
+func (c *Coordinator) receive(from member.ID, m *wire.Uplink) (pressing bool) {
 	if m.Demand != nil && m.Demand.Sent > 0 {
-		c.host.Answer(from, c.inbox.Heartbeat(c.host.Time(), m.Demand, quorumAge), false)
+		c.host.Answer(from, c.inbox.Heartbeat(c.host.Time(), m.Demand, c.quorumAge()), false)
 	}
 	return c.inbox.Put(c.host.Time(), from, m)
 }
@@ -102,6 +120,7 @@ func (c *Coordinator) Wake() { c.wakeAt(c.host.Time()) }
 
 // Feed gives the queue the prewarm that it has room for.
 func (c *Coordinator) Feed() error {
+	c.followTitles()
 	keys, err := c.Planner.Next(c.host.Time(), c.Queue.PrewarmRoom(media.Prewarm))
 	if len(keys) > 0 {
 		c.Prewarm(keys)
@@ -133,7 +152,7 @@ func (c *Coordinator) wakeAt(moment time.Time) {
 	}
 	c.nextRound = moment
 	c.host.After(moment.Sub(c.host.Time()), func() {
-		if c.nextRound.Equal(moment) && c.host.Leads() {
+		if c.nextRound.Equal(moment) && c.Lasts() {
 			c.round()
 		}
 	})
@@ -149,13 +168,14 @@ func (c *Coordinator) round() {
 	c.Queue.Take(now, round)
 	if !now.Before(c.nextTick) {
 		c.nextTick = now.Add(queue.TickEvery)
-		c.inbox.Publish(c.Queue.Tick(now))
+		c.pulse(now)
 	}
 	effects := c.Queue.Step(now)
 
 	things += len(round.Results) + len(round.Reports) + len(round.Arrivals) + len(round.Asks) + len(effects.Orders)
 	took := c.host.Decided(&effects, things)
 	c.busyUntil = now.Add(took)
+	c.link.Worked(took)
 	if effects.Any() {
 		c.host.After(took, func() { c.carryOut(&effects) })
 	}

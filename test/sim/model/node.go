@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
+	"github.com/wick-cluster/wick/internal/cluster/share"
 	"github.com/wick-cluster/wick/internal/dispatch/gate"
 	"github.com/wick-cluster/wick/internal/dispatch/wire"
 	"github.com/wick-cluster/wick/internal/encode/standin"
@@ -15,7 +16,7 @@ import (
 // Cost prices a part of a stand-in title.
 var Cost = new(standin.Encoder).Cost
 
-var builds = []string{media.StandInBuild}
+var builds = []string{media.StandInBuild, media.SlowH264.Build(media.StandInBuild), media.AV1.Build(media.StandInBuild)}
 
 // WorkerHost is what surrounds a gate: an encoder, a disk and links to other nodes.
 type WorkerHost interface {
@@ -28,7 +29,9 @@ type WorkerHost interface {
 	Visit(to member.ID, arrive func(*Worker))
 	// AddHealth adds the state of the node and its disk to a report.
 	AddHealth(report *wire.Report)
-	// Uplink sends a message to the coordinator, and reports whether the node knows of one.
+	// Shares is the table that the node knows.
+	Shares() *share.Table
+	// Uplink sends a message to its Addressee, and reports whether there is one.
 	Uplink(m *wire.Uplink, hurry bool) bool
 }
 
@@ -39,18 +42,20 @@ type Worker struct {
 }
 
 // NewWorker returns an idle worker. The host calls its Tick every wire.ReportEvery.
-func NewWorker(host WorkerHost, slots int) *Worker {
-	return &Worker{Gate: gate.New(gate.Config{Slots: slots, Cost: Cost}), host: host}
+func NewWorker(host WorkerHost, id member.ID, slots int) *Worker {
+	return &Worker{Gate: gate.New(gate.Config{Self: id, Slots: slots, Cost: Cost}), host: host}
 }
 
 // Tick lets time pass for the gate, and reports to the coordinator.
 func (w *Worker) Tick() {
+	w.Gate.Follow(w.host.Time(), w.host.Shares())
 	w.Gate.Tick(w.host.Time())
 	w.carryOut(true)
 }
 
 // Handle gives the gate an event, and carries out what follows from it.
 func (w *Worker) Handle(event func(now time.Time)) {
+	w.Gate.Follow(w.host.Time(), w.host.Shares())
 	event(w.host.Time())
 	w.carryOut(false)
 }
@@ -69,34 +74,53 @@ func (w *Worker) carryOut(report bool) {
 	if e.Wake > 0 {
 		w.host.After(e.Wake, func() { w.Handle(w.Gate.Tick) })
 	}
-	m := wire.Uplink{Results: e.Results}
+	m := wire.Uplink{Results: e.Results, Share: w.Gate.Share()}
 	if report || e.Report {
 		m.Report = &wire.Report{Builds: builds}
 		w.Gate.Describe(w.host.Time(), m.Report)
 		w.host.AddHealth(m.Report)
+		if w.host.Shares().Divided() {
+			w.host.Uplink(&wire.Uplink{Holder: &m.Report.Holder}, false)
+		}
 	}
 	if m.Report != nil || len(m.Results) > 0 {
 		w.host.Uplink(new(m), e.Report || e.Hurry)
 	}
 }
 
-// Origin drives a demand table. The host calls its Tick every demand.TickEvery.
+// Origin drives the demand tables. The host calls its Tick every demand.TickEvery.
 type Origin struct {
-	Table  *demand.Table
-	clock  Clock
+	tables *demand.Tables
+	host   WorkerHost
 	ledger demand.Ledger
 }
 
 // NewOrigin returns an origin with no viewers.
 func NewOrigin(host WorkerHost, l demand.Ledger) *Origin {
-	send := func(d *wire.Demand, hurry bool) bool { return host.Uplink(&wire.Uplink{Demand: d}, hurry) }
-	return &Origin{Table: demand.NewTable(host.Time(), send), clock: host, ledger: l}
+	send := func(to share.Number, d *wire.Demand, hurry bool) bool {
+		return host.Uplink(&wire.Uplink{Demand: d, Share: to}, hurry)
+	}
+	return &Origin{tables: demand.NewTables(host.Time(), send), host: host, ledger: l}
 }
 
-// Tick lets time pass for the table.
+// Tables gives the tables, once they have followed the shares.
+func (o *Origin) Tables() *demand.Tables {
+	o.tables.Follow(o.host.Time(), o.host.Shares())
+	return o.tables
+}
+
+// Of is the table of a title's share.
+func (o *Origin) Of(id media.TitleID) *demand.Table { return o.Tables().Of(id) }
+
+// Leave withdraws a request that waits.
+func (o *Origin) Leave(w *demand.Waiter) { o.Tables().OfWaiter(w).Leave(w) }
+
+// Tick lets time pass for the tables.
 func (o *Origin) Tick() {
-	o.Table.ReadLog(o.clock.Time(), o.ledger)
-	o.Table.Tick(o.clock.Time())
+	for _, t := range o.Tables().All() {
+		t.ReadLog(o.host.Time(), o.ledger)
+		t.Tick(o.host.Time())
+	}
 }
 
 // Reply is what becomes of a request at once.
@@ -115,12 +139,12 @@ func (o *Origin) Request(r demand.Request, wake func(demand.Outcome, error)) (Re
 	}
 	around := demand.Around(o.ledger, r, !saved)
 	if !saved {
-		return Reply{Waiter: o.Table.Await(o.clock.Time(), r, around, wake)}, nil
+		return Reply{Waiter: o.Of(r.Key.Title).Await(o.host.Time(), r, around, wake)}, nil
 	}
-	return Reply{Saved: true, Record: record, Start: o.Table.Seen(o.clock.Time(), r, around)}, nil
+	return Reply{Saved: true, Record: record, Start: o.Of(r.Key.Title).Seen(o.host.Time(), r, around)}, nil
 }
 
 // Rebuild asks for a saved segment again, because no holder has it.
 func (o *Origin) Rebuild(r demand.Request, lost ledger.Record, priority media.Priority, wake func(demand.Outcome, error)) *demand.Waiter {
-	return o.Table.Rebuild(o.clock.Time(), r, demand.Around(o.ledger, r, true), lost, priority, wake)
+	return o.Of(r.Key.Title).Rebuild(o.host.Time(), r, demand.Around(o.ledger, r, true), lost, priority, wake)
 }

@@ -3,6 +3,7 @@ package peertest
 import (
 	"context"
 	"net"
+	"slices"
 	"time"
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
@@ -12,7 +13,7 @@ import (
 // distance is the time that bytes take between nodes, and a link that passes none for a while.
 type distance struct {
 	roundTrip   time.Duration
-	silent      [2]member.ID
+	isSilent    func(from, to member.ID) bool
 	silentUntil time.Time
 }
 
@@ -24,7 +25,16 @@ func (c *Cluster) SpreadOut(roundTrip time.Duration) {
 
 // Silence holds back the bytes between two nodes for a while, as a link that drops packets does. It needs SpreadOut.
 func (c *Cluster) Silence(a, b member.ID, lasts time.Duration) {
-	c.distance.Store(&distance{c.distance.Load().roundTrip, [2]member.ID{min(a, b), max(a, b)}, time.Now().Add(lasts)})
+	c.silence(lasts, func(from, to member.ID) bool { return min(from, to) == min(a, b) && max(from, to) == max(a, b) })
+}
+
+// SilenceNodes does the same to every link of some nodes.
+func (c *Cluster) SilenceNodes(lasts time.Duration, ids ...member.ID) {
+	c.silence(lasts, func(from, to member.ID) bool { return slices.Contains(ids, from) || slices.Contains(ids, to) })
+}
+
+func (c *Cluster) silence(lasts time.Duration, isSilent func(from, to member.ID) bool) {
+	c.distance.Store(&distance{c.distance.Load().roundTrip, isSilent, time.Now().Add(lasts)})
 }
 
 // delayed gives the near end of a connection that is as slow as its link.
@@ -34,7 +44,7 @@ func (c *Cluster) delayed(conn net.Conn, from, to member.ID) net.Conn {
 	}
 	arrival := func() time.Time {
 		d, leaves := c.distance.Load(), time.Now()
-		if d.silent == [2]member.ID{min(from, to), max(from, to)} && leaves.Before(d.silentUntil) {
+		if leaves.Before(d.silentUntil) && d.isSilent(from, to) {
 			leaves = d.silentUntil
 		}
 		return leaves.Add(d.roundTrip / 2)

@@ -102,6 +102,11 @@ func (c *Cluster) AddWorkerWith(credential peer.Credential) *peer.Network {
 	return n
 }
 
+// DialAsOperator connects to a node as a command with the cluster file does.
+func (c *Cluster) DialAsOperator(ctx context.Context, id member.ID) (net.Conn, error) {
+	return peer.DialAsOperator(ctx, c.secret.Issue(member.Operator), member.Member{ID: id, PeerAddr: c.Net(id).Addr()})
+}
+
 // Restart closes a node's network and gives it a new one, without handlers. Its old address
 // keeps working within the cluster.
 func (c *Cluster) Restart(id member.ID) *peer.Network {

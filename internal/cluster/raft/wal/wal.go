@@ -232,28 +232,28 @@ func (l *Log) Pin() (unpin func()) {
 }
 
 // Compact deletes old segments whose entries are all committed and at or below through, as long
-// as keep bytes remain.
-func (l *Log) Compact(through uint64, keep int) error {
+// as keep bytes remain. It returns by how many bytes the log has shrunk.
+func (l *Log) Compact(through uint64, keep int) (shrunk int, _ error) {
 	size := l.Size()
 	l.mu.Lock()
 	var dropped []segment
 	// The last segment that holds anything carries the state.
 	for l.pins == 0 && len(l.segments) > 1 && l.segments[1].size > 0 {
 		s := l.segments[0]
-		size -= s.size
-		if size < keep || s.highest > min(through, l.state.Commit) {
+		if size-shrunk-s.size < keep || s.highest > min(through, l.state.Commit) {
 			break
 		}
+		shrunk += s.size
 		l.outline.dropThrough(s.highest)
 		dropped, l.segments = append(dropped, s), l.segments[1:]
 	}
 	l.mu.Unlock()
 	for _, s := range dropped {
 		if err := l.fs.Remove(l.path(s.number)); err != nil {
-			return fmt.Errorf("compact the log: %w", err)
+			return shrunk, fmt.Errorf("compact the log: %w", err)
 		}
 	}
-	return nil
+	return shrunk, nil
 }
 
 // Close releases the log's files.

@@ -116,7 +116,7 @@ func TestAWriteSurvivesWholeOrNotAtAll(t *testing.T) {
 				require.NoError(t, l.Write(b))
 			case then == 1:
 				through := rng.Uint64N(next.last() + 5)
-				require.NoError(t, l.Compact(through, rng.IntN(20_000)))
+				compact(t, l, through, rng.IntN(20_000))
 				compacted = max(compacted, min(through, next.state.Commit))
 			}
 			want = next
@@ -190,10 +190,10 @@ func TestAPinHoldsOffCompaction(t *testing.T) {
 	require.NoError(t, err)
 	defer l.Close()
 	unpin := l.Pin()
-	require.NoError(t, l.Compact(60, 0))
+	compact(t, l, 60, 0)
 	require.Len(t, readAll(t, l), 60)
 	unpin()
-	require.NoError(t, l.Compact(60, 0))
+	compact(t, l, 60, 0)
 	require.ErrorIs(t, l.Read(0, 60, nil), ErrCompacted)
 }
 
@@ -223,5 +223,35 @@ func BenchmarkWrite(b *testing.B) {
 	data := make([]byte, 2400)
 	for i := uint64(0); b.Loop(); i++ {
 		require.NoError(b, l.Write(Batch{Prev: Position{Index: i, Term: 1}, Entries: []Entry{{Index: i + 1, Term: 1, Data: data}}}))
+	}
+}
+
+func compact(t *testing.T, l *Log, through uint64, keep int) {
+	before := l.Size()
+	shrunk, err := l.Compact(through, keep)
+	require.NoError(t, err)
+	require.Equal(t, before-l.Size(), shrunk)
+}
+
+// BenchmarkOpen reads a log of 256 MiB from the page cache, as every start of a node does.
+func BenchmarkOpen(b *testing.B) {
+	const size, entry = 256 << 20, 8 << 10
+	dir := b.TempDir()
+	l, err := Open(vfs.Default, dir, 1<<20)
+	require.NoError(b, err)
+	for at := (Position{}); l.Size() < size; {
+		batch := Batch{State: State{Term: 1}, Prev: at}
+		for range 32 {
+			at = Position{Index: at.Index + 1, Term: 1}
+			batch.Entries = append(batch.Entries, Entry{Index: at.Index, Term: 1, Data: make([]byte, entry)})
+		}
+		require.NoError(b, l.Write(batch))
+	}
+	require.NoError(b, l.Close())
+	b.SetBytes(size)
+	for b.Loop() {
+		l, err := Open(vfs.Default, dir, 1<<20)
+		require.NoError(b, err)
+		require.NoError(b, l.Close())
 	}
 }

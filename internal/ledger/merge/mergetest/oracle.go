@@ -22,6 +22,7 @@ const (
 	Protect
 	Unprotect
 	define // gives a profile a definition, or removes it
+	name   // gives a title a name, which an undeletion does too
 )
 
 type decision struct {
@@ -31,7 +32,8 @@ type decision struct {
 	live    int // the film that an Import or a staging has on air, or OffAir
 	after   map[*decision]bool
 
-	definition string // of a profile
+	definition string // of a profile, or the name of a title
+	lacksTrack bool   // an Import's film has a removed track
 }
 
 // OffAir stands for no film.
@@ -49,9 +51,14 @@ type Knowledge struct {
 func (k Knowledge) Decide(kind Kind, subject string, film int) Knowledge {
 	next := k.with(&decision{kind: kind, subject: subject, film: film, live: film, after: k.after})
 	if kind == Delete {
-		maps.DeleteFunc(next.holds, func(d *decision, _ bool) bool { return d.subject == subject && d.bringsFilm() })
+		maps.DeleteFunc(next.holds, func(d *decision, _ bool) bool { return d.subject == subject && d.describesFilm() })
 	}
 	return next
+}
+
+// RemoveTrack is an Import of a film from which a track was removed.
+func (k Knowledge) RemoveTrack(title string, film int) Knowledge {
+	return k.with(&decision{kind: Import, subject: title, film: film, live: film, after: k.after, lacksTrack: true})
 }
 
 // Stage adds a film that only a preview reaches, while viewers keep the live one.
@@ -62,6 +69,19 @@ func (k Knowledge) Stage(title string, film, live int) Knowledge {
 // Define sets a profile. An empty definition removes it.
 func (k Knowledge) Define(profile, definition string) Knowledge {
 	return k.with(&decision{kind: define, subject: profile, definition: definition, after: k.after})
+}
+
+// Name gives a title a name. An undeletion that gives none has decided on the empty one.
+func (k Knowledge) Name(title, text string) Knowledge {
+	return k.with(&decision{kind: name, subject: title, definition: text, after: k.after})
+}
+
+// Names lists those that a title may have. It is empty if nobody has decided.
+func (k Knowledge) Names(title string) (names []string) {
+	for _, d := range k.standing(title, name) {
+		names = append(names, d.definition)
+	}
+	return names
 }
 
 func (k Knowledge) with(d *decision) Knowledge {
@@ -85,11 +105,21 @@ func (k Knowledge) TakeIn(other Knowledge) Knowledge {
 		}
 		if slices.Contains(joined.standing(deletion.subject, Open, Withdraw, Delete), deletion) {
 			maps.DeleteFunc(joined.holds, func(d *decision, _ bool) bool {
-				return d.subject == deletion.subject && d.bringsFilm() && !k.holds[d]
+				return d.subject == deletion.subject && d.describesFilm() && !k.holds[d]
 			})
 		}
 	}
 	return joined
+}
+
+// Follows reports whether all that the other has heard of is in this one's past.
+func (k Knowledge) Follows(other Knowledge) bool {
+	for d := range other.after {
+		if !k.after[d] {
+			return false
+		}
+	}
+	return true
 }
 
 // Join gives what both have heard of.
@@ -104,16 +134,19 @@ func (k Knowledge) Join(other Knowledge) Knowledge {
 
 func (d *decision) bringsFilm() bool { return d.kind == Import || d.kind == stage }
 
-// OnDisk is what a disk keeps. It has a title's films only if one of them was deleted or staged.
+// describesFilm reports whether the record of a decision goes with the title's films.
+func (d *decision) describesFilm() bool { return d.bringsFilm() || d.kind == name }
+
+// OnDisk is what a disk keeps. It has a title's films only if one of them was deleted or staged, or lacks a track.
 func (k Knowledge) OnDisk() Knowledge {
 	whole := map[string]bool{}
 	for d := range k.holds {
-		if d.kind == Bury || d.kind == stage {
+		if d.kind == Bury || d.kind == stage || d.lacksTrack {
 			whole[d.subject] = true
 		}
 	}
 	k.holds, k.own = maps.Clone(k.holds), nil
-	maps.DeleteFunc(k.holds, func(d *decision, _ bool) bool { return d.bringsFilm() && !whole[d.subject] })
+	maps.DeleteFunc(k.holds, func(d *decision, _ bool) bool { return d.describesFilm() && !whole[d.subject] })
 	return k
 }
 
@@ -222,6 +255,29 @@ func (k Knowledge) NeedsDecision(title string) bool {
 		return len(onAir) > 1
 	}
 	return k.Stands(Delete, title) || len(k.standing(title, Delete)) == 0
+}
+
+// WasDeleted reports whether a deletion of a title is in the past, even one that has been overruled.
+func (k Knowledge) WasDeleted(title string) bool {
+	for d := range k.after {
+		if d.kind == Delete && d.subject == title {
+			return true
+		}
+	}
+	return false
+}
+
+// Forked reports whether any two decisions about a title were made with neither in the other's past.
+func (k Knowledge) Forked(title string) bool {
+	for a := range k.after {
+		for b := range k.after {
+			bothConcernIt := a != b && a.subject == title && b.subject == title
+			if bothConcernIt && !a.after[b] && !b.after[a] {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // Chose reports whether a standing decision has these for a title's newest film and its live one, and neither is deleted.

@@ -18,6 +18,7 @@ type State struct {
 	Variants []Variant // those that suit its screen, lowest first
 	Listed   int       // the rung that the playlist lists first, or the nearest to it
 	Line     float64   // bits a second, which a browser can tell roughly
+	Advised  float64   // the throughput in the CMSD of its last steering poll, or 0
 	Segment  time.Duration
 	Buffer   time.Duration
 }

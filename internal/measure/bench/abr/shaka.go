@@ -4,6 +4,7 @@ import "time"
 
 // shaka starts by the browser's guess at the line. It samples the line while a segment comes, so that all of
 // a wait counts as a line that carries nothing. It chooses anew every 8 s at most, and never by its buffer.
+// If a server estimates the line too, it takes the mean.
 type shaka struct {
 	line   throughput
 	rung   int
@@ -22,6 +23,9 @@ const (
 
 func (p *shaka) best(s State) (rung int) {
 	line := p.line.or(min(s.Line, shakaGuessLimit))
+	if s.Advised > 0 {
+		line = (line + s.Advised) / 2
+	}
 	// Each rung's range of lines overlaps the next one's, and the higher rung wins.
 	for rung = len(s.Variants) - 1; rung > 0 && s.Variants[rung].Peak > shakaShare*line; {
 		rung--

@@ -33,7 +33,9 @@ type Playlist struct {
 	Listed   int       // the place in Variants of the one that is listed first
 	Steering string    // the URI of the steering manifest, if there is one
 
-	Init      string
+	Init string
+	// Prepared has the forms of its prepared ladders.
+	Prepared  media.Forms
 	Encrypted bool
 	uris      string // end to end
 	entries   []entry
@@ -134,11 +136,21 @@ func (p *Playlist) readVariants(body []byte) error {
 		if err != nil {
 			return err
 		}
+		form := video.Rendition.Form()
+		if form != media.Quick {
+			p.Prepared = p.Prepared.With(form)
+		}
+		if form == media.AV1 { // the viewers play H.264, as every device does
+			continue
+		}
 		audio, err := defaultAudio(list.Renditions, listed.Audio)
 		if err != nil {
 			return err
 		}
 		p.Variants = append(p.Variants, Variant{video, audio, listed.Bandwidth, *cmp.Or(listed.AverageBandwidth, &listed.Bandwidth)})
+	}
+	if len(p.Variants) == 0 {
+		return errors.New("it has no variant in H.264")
 	}
 	// A rung is listed once for each group of audio tracks. The first is kept.
 	first := p.Variants[0].Video.Rendition

@@ -21,12 +21,20 @@ var ErrToken = errors.New("the cluster no longer takes the token that signs the 
 
 // Transport repeats a request that is refused with 403 under a signature, and keeps that for the title's other files.
 type Transport struct {
-	Next   http.RoundTripper
-	Signer func() *api.Client // a node that is up
+	Next http.RoundTripper
+	// Sign signs the title of a request that was refused.
+	Sign func(refused *http.Request, title api.SignRequest) (api.Signed, error)
 	// Rejected, if set, is told of ErrToken.
 	Rejected func(error)
 
 	prefixes sync.Map // a title's id, to what goes before its paths
+}
+
+// By gives a Transport's Sign that always calls one client.
+func By(client *api.Client) func(*http.Request, api.SignRequest) (api.Signed, error) {
+	return func(refused *http.Request, title api.SignRequest) (api.Signed, error) {
+		return client.Sign(refused.Context(), title)
+	}
 }
 
 // RoundTrip implements http.RoundTripper, for requests without a body.
@@ -45,7 +53,7 @@ func (t *Transport) RoundTrip(r *http.Request) (*http.Response, error) {
 	}
 	_, _ = io.CopyN(io.Discard, resp.Body, 1024) // so that the connection is used again
 	_ = resp.Body.Close()
-	grant, err := t.Signer().Sign(r.Context(), api.SignRequest{ID: id})
+	grant, err := t.Sign(r, api.SignRequest{ID: id})
 	if refusal, ok := errors.AsType[*api.Error](err); ok && refusal.Status == http.StatusUnauthorized {
 		if t.Rejected != nil {
 			t.Rejected(ErrToken)

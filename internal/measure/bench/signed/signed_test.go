@@ -22,7 +22,7 @@ func TestATokenThatSignsNoMoreIsNotTheViewersAnswer(t *testing.T) {
 	defer node.Close()
 	var rejected error
 	client := http.Client{Transport: &signed.Transport{
-		Next: node.Client().Transport, Signer: func() *api.Client { return api.New(node.URL, "old") }, Rejected: func(err error) { rejected = err },
+		Next: node.Client().Transport, Sign: signed.By(api.New(node.URL, "old")), Rejected: func(err error) { rejected = err },
 	}}
 	request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, node.URL+"/titles/film/master.m3u8", nil)
 	require.NoError(t, err)

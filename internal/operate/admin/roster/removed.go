@@ -12,7 +12,7 @@ import (
 	"github.com/wick-cluster/wick/internal/sleep"
 )
 
-// A removal has three steps: the node is marked, it leaves the membership, and its id is revoked. The mark
+// A removal has three steps: the node is marked, it leaves the membership, and its id and machine are revoked. The mark
 // can be taken back, and is lost with the ledger. The revocation is final. It is a credential, so every
 // disk and backup has it, and a merge brings it back.
 //
@@ -35,8 +35,29 @@ func Removed(l *ledger.Ledger) []member.ID {
 	return slices.Compact(ids)
 }
 
-// Revoked lists the ids whose certificates have ended for good.
-func Revoked(l *ledger.Ledger) []member.ID { return nodesUnder(l, ledger.RevokedPrefix) }
+// Revoked lists the ids whose certificates have ended for good, or whose machines were removed by another ledger.
+func Revoked(l *ledger.Ledger) []member.ID {
+	ids := l.RevokedIDs()
+	for _, removed := range l.RevokedMachines() {
+		if removed == l.Machine(removed.ID) {
+			ids = append(ids, removed.ID)
+		}
+	}
+	slices.Sort(ids)
+	return slices.Compact(ids)
+}
+
+// InDoubt lists the members that another ledger may have removed. They keep their copies and serve no viewers,
+// until the operator removes them, or adds them again.
+func InDoubt(l *ledger.Ledger, members []member.Member) (ids []member.ID) {
+	s, revoked := state{members: members}, Revoked(l)
+	for _, removed := range l.RemovalsInDoubt() {
+		if s.has(removed.ID) && !slices.Contains(revoked, removed.ID) && !slices.Contains(ids, removed.ID) {
+			ids = append(ids, removed.ID)
+		}
+	}
+	return ids
+}
 
 // RevokedAmong lists the members whose ids are revoked.
 func RevokedAmong(l *ledger.Ledger, members []member.Member) []member.ID {
@@ -45,16 +66,11 @@ func RevokedAmong(l *ledger.Ledger, members []member.Member) []member.ID {
 }
 
 // RevokeAllBut gives the settings that revoke every id up to the highest, except those of the members.
-// Nodes before version 6 know no revocations, so those ids are only marked as removed, and Run does the rest.
 func RevokeAllBut(l *ledger.Ledger, members []member.Member, highest member.ID) (settings []ledger.Setting) {
 	s := state{members: members, revoked: Revoked(l)}
 	for id := member.ID(1); id <= highest; id++ {
-		switch {
-		case !s.awaitsRevocation(id):
-		case l.Has(member.Version6):
-			settings = append(settings, ledger.Revoke(id))
-		case !Leaving(l, id):
-			settings = append(settings, ledger.Switch(ledger.RemovedPrefix+id.String(), true))
+		if s.awaitsRevocation(id) {
+			settings = append(settings, l.RevokeNode(id)...)
 		}
 	}
 	return settings
@@ -81,7 +97,7 @@ func nodesUnder(l *ledger.Ledger, prefix string) (ids []member.ID) {
 	return ids
 }
 
-// Run finishes removals whenever this node is the coordinator, until ctx ends.
+// Run finishes removals and changes of zones whenever this node is the coordinator, until ctx ends.
 func (r *Roster) Run(ctx context.Context) {
 	var stuckSince map[member.ID]time.Time
 	for sleep.UntilTick(ctx, reconcileEvery) {
@@ -89,15 +105,25 @@ func (r *Roster) Run(ctx context.Context) {
 	}
 }
 
+// mayYetGetAName holds while a recovery has yet to hear from a member or the operator's file. Until then, the member
+// would pass for an earlier machine that had its id and no name.
+func (r *Roster) mayYetGetAName(id member.ID) bool {
+	return r.Ledger.Machine(id).Join == "" && !Leaving(r.Ledger, id) && r.AwaitsRestore()
+}
+
 // reconcile takes and gives the times since which marks have kept live members unready. What fails is
 // tried again in the next round.
 func (r *Roster) reconcile(ctx context.Context, stuckSince map[member.ID]time.Time) map[member.ID]time.Time {
-	if r.View().Coordinator != r.Net.Self() || !r.Ledger.Has(member.Version6) {
+	if r.View().Coordinator != r.Net.Self() {
 		return nil
 	}
 	s, stuck := r.state(r.View()), map[member.ID]time.Time{}
+	if len(r.misplacedHosts(s)) > 0 {
+		_, _ = r.decide(ctx, change{Action: followZones})
+	}
 	for _, id := range s.removed {
 		switch {
+		case s.has(id) && r.mayYetGetAName(id):
 		case s.mayFinishRemoval(id, r.Ledger.Held(id)):
 			_, _ = r.decide(ctx, change{Action: finishRemoval, Member: member.Member{ID: id}})
 		case s.has(id) && s.up.Has(id) && !slices.Contains(s.revoked, id):

@@ -11,7 +11,6 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"sync"
 	"time"
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
@@ -41,6 +40,7 @@ type Consensus interface {
 	Spare(ctx context.Context, ids ...member.ID) error
 	AddMember(ctx context.Context, m member.Member) error
 	RemoveMember(ctx context.Context, id member.ID) error
+	SetZones(ctx context.Context, zoneOfHost map[string]string) error
 	Resign(ctx context.Context) error
 	Barrier(ctx context.Context) error
 }
@@ -53,12 +53,14 @@ type Config struct {
 	Ledger    *ledger.Ledger
 	View      func() wire.View
 	Emptied   func() bool // reports whether this node's folder has no byte of a copy
+	// AwaitsRestore reports whether the cluster is in recovery mode.
+	AwaitsRestore func() bool
 }
 
 // Roster changes who the members are. Every change is safe to repeat.
 type Roster struct {
 	Config
-	turn     sync.Mutex
+	turn     chan struct{}          // is full while a change is decided, which takes commits
 	markedAt map[member.ID]sighting // guarded by turn
 }
 
@@ -85,13 +87,17 @@ const (
 	// Only the coordinator asks itself for these.
 	finishRemoval
 	abandonRemoval
+
+	setZones
+	followZones // which also only the coordinator asks for
 )
 
 type change struct {
 	Action action        `cbor:"1,keyasint"`
 	Member member.Member `cbor:"2,keyasint"`
 	// Since is how far the asker's ledger had come. A cut can hold the change up for any time.
-	Since member.LogIndex `cbor:"3,keyasint,omitempty"`
+	Since member.LogIndex   `cbor:"3,keyasint,omitempty"`
+	Zones map[string]string `cbor:"4,keyasint,omitempty"` // by host
 }
 
 type outcome struct {
@@ -101,7 +107,7 @@ type outcome struct {
 
 // New returns a roster, and decides other nodes' changes whenever this one leads.
 func New(cfg Config) *Roster {
-	r := &Roster{Config: cfg, markedAt: map[member.ID]sighting{}}
+	r := &Roster{Config: cfg, turn: make(chan struct{}, 1), markedAt: map[member.ID]sighting{}}
 	peer.HandleCall(cfg.Net, changePath, func(ctx context.Context, _ member.ID, c change) (outcome, error) {
 		return r.decide(ctx, c)
 	})
@@ -166,8 +172,12 @@ func (r *Roster) decide(ctx context.Context, c change) (outcome, error) {
 			return outcome{}, err
 		}
 	}
-	r.turn.Lock()
-	defer r.turn.Unlock()
+	select {
+	case r.turn <- struct{}{}:
+		defer func() { <-r.turn }()
+	case <-ctx.Done():
+		return outcome{}, ctx.Err()
+	}
 	s, err := r.currentState(ctx)
 	if err != nil {
 		return outcome{}, err
@@ -176,13 +186,16 @@ func (r *Roster) decide(ctx context.Context, c change) (outcome, error) {
 	switch c.Action {
 	case add:
 		m, refusal := s.admit(c.Member)
-		if refusal != "" || slices.Contains(s.members, m) {
+		if refusal != "" {
 			return outcome{m, refusal}, nil
+		}
+		if slices.Contains(s.members, m) {
+			return outcome{Member: m}, r.keep(ctx, m.ID)
 		}
 		if err := r.checkNoRemovalSince(c, s); err != nil {
 			return verdict(err)
 		}
-		if r.Ledger.Has(member.Version8) && !s.has(m.ID) {
+		if !s.has(m.ID) {
 			if _, err := r.Commit.Commit(ctx, ledger.Command{Settings: []ledger.Setting{ledger.Join(m.ID)}}); err != nil {
 				return outcome{}, err
 			}
@@ -217,10 +230,22 @@ func (r *Roster) decide(ctx context.Context, c change) (outcome, error) {
 			r.unmark(ctx, ledger.RemovedPrefix+id.String())
 		}
 		return outcome{}, nil
+	case setZones:
+		return r.decideZones(ctx, c, s)
+	case followZones:
+		return outcome{}, r.changeZones(ctx, s, r.misplacedHosts(s))
 	case stop:
 		return verdict(r.stop(ctx, id))
 	}
 	return outcome{Refusal: errOlderCoordinator}, nil
+}
+
+// keep takes the repeat of an addition as the operator's word that the member was not the one that was removed.
+func (r *Roster) keep(ctx context.Context, id member.ID) error {
+	if settings := r.Ledger.KeepMember(id); len(settings) > 0 {
+		return r.set(ctx, settings...)
+	}
+	return nil
 }
 
 func (r *Roster) currentState(ctx context.Context) (state, error) {
@@ -306,10 +331,7 @@ func (r *Roster) remove(ctx context.Context, c change, s state) error {
 			return err
 		}
 	}
-	if r.Ledger.Has(member.Version6) { // or else Run does this after the upgrade
-		spent = append(spent, ledger.Revoke(id))
-	}
-	return r.set(ctx, spent...)
+	return r.set(ctx, append(spent, r.Ledger.RevokeNode(id)...)...)
 }
 
 // mark turns switches of the change's node on or off, unless they have been decided otherwise since it was asked for.

@@ -66,7 +66,8 @@ func newRoster(t *testing.T, onPropose func()) (*Roster, *leading) {
 func leadingRoster(peers *peertest.Cluster, l *leading) *Roster {
 	return New(Config{
 		Net: peers.Net(1), Consensus: l, Commit: commit.New(l, peers.Net(1), l.ledger), Ledger: l.ledger,
-		View: func() wire.View { return wire.View{Coordinator: 1, Up: member.Set{0b1110}} },
+		View:          func() wire.View { return wire.View{Coordinator: 1, Up: member.Set{0b1110}} },
+		AwaitsRestore: func() bool { return false },
 	})
 }
 
@@ -205,5 +206,20 @@ func TestNodesThatHaveJustStartedGetTimeToReportBeforeAChangeIsRefused(t *testin
 				}
 			})
 		}
+	}
+}
+
+func TestARecoveryRemovesNoMemberBeforeItCanHaveLearntItsName(t *testing.T) {
+	for name, want := range map[string]int{"": 3, "later": 4} {
+		r, l := newRoster(t, func() {})
+		r.AwaitsRestore = func() bool { return true }
+		require.NoError(t, r.set(t.Context(), ledger.Machine{ID: 4}.Revocation()))
+		r.reconcile(t.Context(), nil)
+		require.Len(t, l.members, 4)
+
+		require.NoError(t, r.set(t.Context(), l.ledger.RecallJoin(ledger.Machine{ID: 4, Join: name})...))
+		r.AwaitsRestore = func() bool { return false }
+		r.reconcile(t.Context(), nil)
+		require.Len(t, l.members, want)
 	}
 }

@@ -39,6 +39,10 @@ func (s state) countBut(but member.ID, pass func(member.ID) bool) (n int) {
 
 // admit gives a newcomer its id, or finds the member that it is already.
 func (s state) admit(newcomer member.Member) (member.Member, Refusal) {
+	newcomer, refusal := s.placeInZone(newcomer)
+	if refusal != "" {
+		return newcomer, refusal
+	}
 	highest := slices.Max(append([]member.ID{member.None}, s.removed...))
 	for _, m := range s.members {
 		highest, newcomer.ID = max(highest, m.ID), m.ID

@@ -3,18 +3,23 @@
 /**
  * @typedef {{ playback: number, lookahead: number, prewarm: number }} ByClass
  * @typedef {{ id: string, name: string, revision: number, state: string, duration: number, segments: number,
- *   available_from?: string, available_until?: string, staged?: boolean, live_revision?: number }} Title
+ *   available_from?: string, available_until?: string, staged?: boolean, live_revision?: number,
+ *   protected?: boolean, keys?: object[] }} Title
  * @typedef {Title & { segment_duration: number, saved: Record<string, string>,
- *   tracks: { id: string, rendition: string, kind: string, standby?: boolean }[],
- *   out_of_reach?: Record<string, number[]> }} SavedTitle
+ *   tracks: { id: string, rendition: string, kind: string, standby?: boolean, language?: string }[],
+ *   out_of_reach?: Record<string, number[]>, prepared?: { form: string, offered: boolean }[] }} SavedTitle
+ * @typedef {SavedTitle & { source?: string, profile?: string,
+ *   usage: { disk_bytes: number, archive_bytes: number, last_played?: string } }} UsedTitle
+ * @typedef {{ seconds: number, viewers: number, sent_bytes: number, source_bytes: number }} Period
+ * @typedef {{ now: Period, hours: Period[], unreached?: string[] }} Traffic
  * @typedef {{ rendition: string, index: number, class: string, node?: string }} Job
  * @typedef {{ id: string, host: string, url: string, up: boolean, slots: number, busy: ByClass, copies: number,
- *   draining?: boolean, fault?: string, notice?: string, disk_tight?: boolean }} Node
+ *   draining?: boolean, fault?: string, notice?: string, disk_tight?: boolean, stored_bytes?: number }} Node
  * @typedef {{ slots: number, busy: ByClass, out_of_service: number }} Fleet
  * @typedef {{ node: string, coordinator: string, epoch: number, nodes_up: number, leases: number,
  *   under_replicated: number, saved_segments: number, warming: string[], workers: number, fleet: Fleet,
  *   queued: ByClass, claimed: number, nodes: Node[], partial?: string, unreached?: string[],
- *   attention?: string[], setbacks?: { count: number }[] }} Cluster
+ *   shares?: object[], attention?: string[], setbacks?: { count: number }[], backups?: { age?: number, failure?: string } }} Cluster
  * @typedef {{ count: number, p50: number, p99: number }} Percentiles
  * @typedef {{ cold: Percentiles, warm: Percentiles }} StartTimes
  * @typedef {StartTimes & { steps: StartTimes[], step: number, nodes_missing: number }} Starts
@@ -72,6 +77,7 @@ export async function signIn(token) {
     await call("node", undefined, token);
   } catch (error) {
     if (!(error instanceof Refusal)) return signOut("The node does not answer.");
+    if (error.status === 403) return signOut(`This page needs the admin token, and the node says: ${error.message}`);
     return signOut(error.status === 401 ? WRONG_TOKEN : `The token can't be checked: ${error.message}`);
   }
   sessionStorage.setItem(TOKEN_KEY, token);
@@ -105,11 +111,20 @@ async function call(path, body, token = sessionStorage.getItem(TOKEN_KEY)) {
 /** @type {() => Promise<Cluster>} */
 export const getCluster = () => call("cluster?health=1");
 
+/** @type {() => Promise<{ settings: { name: string, value: string[] }[] }>} */
+export const getSettings = () => call("config");
+
 /** @type {() => Promise<Starts>} */
 export const getStarts = () => call("starts");
 
-/** @type {(words: string) => Promise<{ titles: Title[], matches: number }>} */
-export const search = (words) => call(`search?stale=1&q=${encodeURIComponent(words)}`);
+/** @type {() => Promise<Traffic>} */
+export const getTraffic = () => call("traffic");
+
+/** An empty state stands for all. @type {(words: string, state: string) => Promise<{ titles: Title[], matches: number }>} */
+export const search = (words, state) => call(`search?stale=1&state=${state}&q=${encodeURIComponent(words)}`);
+
+/** @type {(id: string) => Promise<UsedTitle>} */
+export const getUsage = (id) => call(`titles/${encodeURIComponent(id)}?stale=1&usage=1`);
 
 /** @type {(id: string, down: string[]) => Promise<SavedTitle>} */
 export const getTitle = (id, down) => call(`titles/${encodeURIComponent(id)}?stale=1&down=${down}`);
@@ -131,9 +146,9 @@ export const signHere = (id) => call(`titles/${encodeURIComponent(id)}/preview`)
  * @type {(id: string) => Promise<{ path: string }>}
  */
 export const sign = (id) =>
-  call("sign", { id }).catch((error) => {
+  call("sign", { id }).catch(async (error) => {
     if (error.status !== 503) throw error;
-    return signHere(id);
+    return signHere(liveIdOf(await getTitle(id, [])));
   });
 
 /**

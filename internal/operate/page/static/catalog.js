@@ -8,6 +8,7 @@ const TYPING_PAUSE_MS = 120;
 const REFRESH_MS = 2000;
 
 const field = find("search", HTMLInputElement);
+const filter = find("state", HTMLSelectElement);
 const list = find("titles", HTMLOListElement);
 let chosen = "";
 let shown = "";
@@ -17,6 +18,8 @@ field.addEventListener("input", () => {
   clearTimeout(typing);
   typing = window.setTimeout(showCatalog, TYPING_PAUSE_MS);
 });
+
+filter.addEventListener("change", showCatalog);
 
 // The list is one stop for the Tab key, and the arrow keys move within it.
 list.addEventListener("keydown", (event) => {
@@ -53,16 +56,17 @@ async function showPoster(poster) {
 export const watchCatalog = () => poll(REFRESH_MS, showCatalog, () => {});
 
 async function showCatalog() {
-  const words = field.value;
+  const [words, state] = [field.value, filter.value];
+  const isOutdated = () => words !== field.value || state !== filter.value;
   try {
-    const { titles, matches } = await search(words);
-    if (words !== field.value) return;
+    const { titles, matches } = await search(words, state);
+    if (isOutdated()) return;
     say("matches", titles.length < matches ? `top ${titles.length} of ${count(matches)}` : `${matches} found`, false);
     if (shown === JSON.stringify(titles)) return;
     const live = await Promise.all(
       titles.map((title) => (title.live_revision ? getTitle(liveIdOf(title), []) : title)),
     );
-    if (words !== field.value) return;
+    if (isOutdated()) return;
     shown = JSON.stringify(titles);
     const focused = list.querySelector("a:focus")?.getAttribute("data-id");
     posters.disconnect();
@@ -89,6 +93,7 @@ function row(title, live = title) {
   const state = stateOf(live);
   const details = make("small", "quiet", `${title.id} · ${clock(live.duration)}`);
   if (state !== "available") details.append(" · ", make("span", "bad", state));
+  if (title.protected) details.append(" · protected");
   if (title.live_revision) details.append(` · revision ${title.revision} is staged`);
   const poster = make("span", "poster");
   poster.dataset.title = liveIdOf(title);

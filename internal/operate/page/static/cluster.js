@@ -1,7 +1,8 @@
 // The cluster: who coordinates, what each node's slots are doing, what waits, and what is wrong.
 
 import { getCluster, poll } from "./api.js";
-import { count, find, make, percent, say } from "./view.js";
+import { showService } from "./service.js";
+import { count, figure, find, make, percent, say } from "./view.js";
 
 /** @import { Cluster, Fleet, Node } from "./api.js" */
 
@@ -89,7 +90,8 @@ function show(cluster) {
   if (list.textContent !== problems.join("")) list.replaceChildren(...problems.map((words) => make("li", "", words)));
   say("served-by", `served by ${cluster.node}`);
   const warming = cluster.warming.length > 0 ? `warming ${count(cluster.warming.length)} pinned` : "";
-  say("prewarm", warming);
+  const more = problems.length > 1 ? `${problems.length} problems, worst first` : "";
+  say("prewarm", [more, warming].filter(Boolean).join(" · "));
 
   find("figures", HTMLDListElement).replaceChildren(
     figure("Coordinator", cluster.coordinator || "none", !cluster.coordinator),
@@ -100,19 +102,13 @@ function show(cluster) {
       cluster.nodes_up < cluster.nodes.length,
     ),
     ...(cluster.workers > 0 ? [figure("Workers", count(cluster.workers), cluster.fleet.out_of_service > 0)] : []),
+    ...(cluster.shares ? [figure("Shares", count(cluster.shares.length))] : []),
     figure("Segments saved", count(cluster.saved_segments)),
     figure("Leases", cluster.partial ? "unknown" : count(cluster.leases)),
     figure("To repair", cluster.partial ? "unknown" : count(cluster.under_replicated), cluster.under_replicated > 0),
   );
   showSlots(cluster);
-}
-
-/**
- * @param {string} name
- * @param {string} value
- */
-function figure(name, value, bad = false) {
-  return make("div", "", make("dt", "", name), make("dd", bad ? "bad" : "", value));
+  showService({ cluster });
 }
 
 /** @param {Cluster} cluster */

@@ -1,6 +1,7 @@
 // One playback in hls.js. A browser's own HLS would hide the node's refusals, and let the page choose no track.
 
 import { NO_ANSWER } from "./api.js";
+import { whyNoKey } from "./licence.js";
 import { isPlaylistOf, renditionOf } from "./playlist.js";
 
 /**
@@ -9,6 +10,7 @@ import { isPlaylistOf, renditionOf } from "./playlist.js";
  * @property {HTMLVideoElement} video
  * @property {string} url of the multivariant playlist
  * @property {string} playlist its text
+ * @property {import("hls.js").DRMSystemsConfiguration | undefined} licensers if the title is protected
  * @property {string} quality a rendition, or "" for the player's own choice
  * @property {number | undefined} sound the track that the viewer has chosen, as it was offered
  * @property {number} from seconds
@@ -42,9 +44,15 @@ function loaderWith(playlist) {
 }
 
 /** @param {Order} order */
-export function attach({ video, url, playlist, quality, sound, from, signal, troubled, failed, shows, offer }) {
+export function attach(order) {
+  const { video, url, playlist, licensers, quality, sound, from, signal, troubled, failed, shows, offer } = order;
   if (!Hls?.isSupported()) throw new Error("this browser lacks Media Source Extensions, or H.264");
-  const hls = new Hls({ autoStartLoad: false, maxMaxBufferLength: BUFFER_SECONDS, pLoader: loaderWith(playlist) });
+  const hls = new Hls({
+    autoStartLoad: false,
+    maxMaxBufferLength: BUFFER_SECONDS,
+    pLoader: loaderWith(playlist),
+    ...(licensers && { emeEnabled: true, drmSystems: licensers }),
+  });
   signal.addEventListener("abort", () => hls.destroy());
   // A rung is listed once for each group of sound, and stereo ranks last.
   const levelIn = (group = "") =>
@@ -93,11 +101,16 @@ export function attach({ video, url, playlist, quality, sound, from, signal, tro
     ailing = "";
     troubled("");
   });
-  hls.on(Hls.Events.ERROR, (_, { type, details, fatal, networkDetails, frag }) => {
+  hls.on(Hls.Events.ERROR, (_, fault) => {
+    const { type, details, fatal, networkDetails, frag } = fault;
+    // A vendor may charge for each request, so only the operator tries again.
+    if (type === Hls.ErrorTypes.KEY_SYSTEM_ERROR) return fatal ? troubled(whyNoKey(fault)) : undefined;
     const network = type === Hls.ErrorTypes.NETWORK_ERROR && details !== Hls.ErrorDetails.INTERNAL_ABORTED;
     const words = network ? bodyOf(networkDetails) || NO_ANSWER : details;
     if (network) ailing = frag?.type ?? "main";
     if (network) troubled(words);
+    // A URL whose key has been retired never works again, so the buffer is no reason to keep it.
+    if (networkDetails instanceof XMLHttpRequest && networkDetails.status === 403) return failed(words);
     if (!fatal) return;
     // A new playback would throw the buffer away, so this one tries again for as long as that lasts.
     const hasBuffer = video.readyState >= video.HAVE_FUTURE_DATA;

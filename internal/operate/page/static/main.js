@@ -3,8 +3,10 @@
 import { session, signedIn, signIn, signOut } from "./api.js";
 import { markChosen, watchCatalog } from "./catalog.js";
 import { watchCluster } from "./cluster.js";
+import { describeTitle, watchDetails } from "./details.js";
 import { play } from "./player.js";
 import { mapTitle, watchSegments } from "./segments.js";
+import { watchTraffic } from "./service.js";
 import { watchStarts } from "./starts.js";
 import { find, say } from "./view.js";
 
@@ -33,6 +35,7 @@ function showTitle() {
   if (!id) return;
   markChosen(id);
   mapTitle(id);
+  describeTitle(id);
   play(id);
 }
 
@@ -65,5 +68,7 @@ addEventListener("hashchange", () => takeToken() || showTitle());
 if (!takeToken()) showSession();
 watchCatalog();
 watchCluster();
+watchDetails();
 watchSegments();
+watchTraffic();
 watchStarts();

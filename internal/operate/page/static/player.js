@@ -3,6 +3,7 @@
 
 import { Refusal, reasonOf, sign, signedIn, wordsOf } from "./api.js";
 import { attach, RETRY_MS } from "./engine.js";
+import { isProtected, licenceServersFor } from "./licence.js";
 import { otherNames, qualities, videoNames, withoutTickets } from "./playlist.js";
 import { report, whyClosed } from "./status.js";
 import { useThumbnailsOf } from "./thumbnails.js";
@@ -24,6 +25,10 @@ let title = "";
 let playing = new Map();
 /** The names of all the tracks in the playlist. @type {string[]} */
 let offered = [];
+/** Whether the playlist has keys. */
+let encrypted = false;
+/** The title's keys, as the catalogue last listed them. @type {string | undefined} */
+let keys;
 /** What the viewer was admitted to. A change of quality keeps it. @type {{ url: string, playlist: string } | undefined} */
 let admitted;
 /** The lines of the playlist to which the chosen tracks belong. */
@@ -53,7 +58,7 @@ export function play(id) {
   kept = { time: again ? kept.time : 0, paused: false, loaded: false };
   admitted = undefined;
   if (id !== title) {
-    [title, playing] = [id, new Map()];
+    [title, playing, keys] = [id, new Map(), undefined];
     report({ closed: "" });
     forgetTracks();
   }
@@ -88,7 +93,10 @@ export function seek(time) {
 export function keepUpWith(now) {
   report({ closed: whyClosed(now) });
   const hasItsTracks = offered.every((name) => now?.tracks.some(({ id }) => id === name));
-  const stillPlays = now?.state === "available" && hasItsTracks;
+  const keysNow = JSON.stringify(now?.keys ?? []);
+  const hasItsKeys = Boolean(now?.protected) === encrypted && keysNow === (keys ?? keysNow);
+  keys = keysNow;
+  const stillPlays = now?.state === "available" && hasItsKeys && hasItsTracks;
   if (opened && !stillPlays) {
     admitted = undefined;
     load();
@@ -126,11 +134,12 @@ async function load(retry) {
     const { url, playlist } = admitted ?? (await askForAdmission(signal));
     signal.throwIfAborted();
     admitted = { url, playlist };
-    if (playlist.includes("\n#EXT-X-SESSION-KEY:")) return troubled("it is protected, and this page has no licence");
+    const licensers = isProtected(playlist) ? await licenceServersFor(playlist) : undefined;
+    signal.throwIfAborted();
     open(url, playlist);
     const shows = (/** @type {string} */ rendition) => report({ shortfall: shortfallOf(url, rendition) });
     const choice = { quality: quality.value, sound: chosen.sound, from: kept.time };
-    attach({ video, url, playlist, ...choice, signal, troubled, failed, shows, offer });
+    attach({ video, url, playlist, licensers, ...choice, signal, troubled, failed, shows, offer });
     quality.hidden = false;
     if (!kept.paused) video.play().catch(() => {}); // if autoplay is off, the viewer presses play
   } catch (error) {
@@ -176,6 +185,7 @@ function open(url, playlist) {
   if (isOther) kept.time = 0;
   if (isOther || listedChoices !== choices) forgetTracks();
   [playing, choices, opened] = [names, listedChoices, true];
+  encrypted = isProtected(playlist);
   offered = [...names.values(), ...otherNames(url, playlist)];
   const options = qualities(playlist).map(({ label, rendition }) => new Option(label, rendition));
   quality.replaceChildren(new Option("Auto", ""), ...options);

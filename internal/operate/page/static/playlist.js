@@ -10,19 +10,25 @@ const listed = (playlist) => playlist.match(/^[^#\s].*$/gm) ?? [];
  * @param {string} url
  * @param {string | undefined} rendition
  */
-export const isPlaylistOf = (url, rendition) => new URL(url).pathname.endsWith(`/${rendition}/index.m3u8`);
+export const isPlaylistOf = (url, rendition) => renditionOf(url) === rendition;
 
 /**
  * A playlist or a URL as it is for all viewers alike.
  * @param {string} text
  */
-export const withoutTickets = (text) => text.replace(/viewer\/(\w+\/index\.m3u8)\?v=[\w-]+/g, "$1");
+export const withoutTickets = (text) => text.replace(/viewer\/([\w-]+\/index\.m3u8)\?v=[\w-]+/g, "$1");
 
-/** @param {string} url of a media playlist or a segment */
-export const renditionOf = (url) => new URL(url).pathname.split("/").at(-2) ?? "";
+/**
+ * The page calls a prepared rung, such as 720p-av1, by the quick one that it follows.
+ * @param {string} url of a media playlist or a segment
+ */
+export const renditionOf = (url) => new URL(url).pathname.split("/").at(-2)?.split("-")[0] ?? "";
 
-/** @param {URL} url of a media playlist */
-const folderOf = (url) => decodeURIComponent(/\/titles\/([^/]+)/.exec(url.pathname)?.[1] ?? "");
+/**
+ * The name of a track, which is that of its folder without the tag of any keys.
+ * @param {URL} url of a media playlist
+ */
+const nameOf = (url) => decodeURIComponent(/\/titles\/([^/]+)/.exec(url.pathname)?.[1] ?? "").replace(/~\w+-\w+$/, "");
 
 /**
  * The names of the tracks of sound and subtitles.
@@ -30,7 +36,7 @@ const folderOf = (url) => decodeURIComponent(/\/titles\/([^/]+)/.exec(url.pathna
  * @param {string} playlist
  */
 export const otherNames = (url, playlist) =>
-  Array.from(playlist.matchAll(/^#EXT-X-MEDIA:.*\bURI="([^"]+)"/gm), ([, uri = ""]) => folderOf(new URL(uri, url)));
+  Array.from(playlist.matchAll(/^#EXT-X-MEDIA:.*\bURI="([^"]+)"/gm), ([, uri = ""]) => nameOf(new URL(uri, url)));
 
 /**
  * The name of each rendition's track, which is the same for as long as its video is.
@@ -39,7 +45,7 @@ export const otherNames = (url, playlist) =>
  */
 export function videoNames(url, playlist) {
   const variants = listed(playlist).map((variant) => new URL(variant, url));
-  return new Map(variants.map((variant) => [renditionOf(variant.href), folderOf(variant)]));
+  return new Map(variants.map((variant) => [renditionOf(variant.href), nameOf(variant)]));
 }
 
 /**
@@ -49,7 +55,7 @@ export function videoNames(url, playlist) {
  */
 export function qualities(playlist) {
   const variants = playlist.matchAll(
-    /AVERAGE-BANDWIDTH=(\d+).*RESOLUTION=(\d+)x(\d+).*\n(?!#)(?:.*\/)?(\w+)\/index\.m3u8/g,
+    /AVERAGE-BANDWIDTH=(\d+).*RESOLUTION=(\d+)x(\d+).*\n(?!#)(?:.*\/)?(\w+)(?:-\w+)?\/index\.m3u8/g,
   );
   const rungs = Array.from(variants, (match) => {
     const [, bitrate = 0, width = 0, height = 0] = match.map(Number);

@@ -98,7 +98,9 @@ async function refresh() {
   const number = newest.revision > 1 ? `revision ${title.revision}, ` : "";
   const staging = newest.live_revision ? `; ${newest.revision} is staged` : "";
   say("title-state", `${number}${stateOf(title)}${staging}`, stateOf(title) !== "available");
-  say("saved-share", `${tally("saved", "unreachable")} of ${count(all.length)} saved${reach} · ${busy}`, false);
+  const forms = (title.prepared ?? []).filter(({ offered }) => offered).map(({ form }) => ` · prepared in ${form}`);
+  const saved = `${tally("saved", "unreachable")} of ${count(all.length)} saved${reach}`;
+  say("saved-share", `${saved} · ${busy}${forms.join("")}`, false);
   draw();
 }
 

@@ -75,3 +75,27 @@ export function clock(seconds) {
   const pad = (/** @type {number} */ n) => String(n).padStart(2, "0");
   return `${hours ? `${hours}:${pad(minutes)}` : minutes}:${pad(whole % 60)}`;
 }
+
+/**
+ * A size in decimal units, to three digits.
+ * @param {number} size
+ */
+export function bytes(size, unit = "B") {
+  const rounded = Number(size.toPrecision(3));
+  const power = Math.min(5, Math.floor(Math.log10(Math.max(1, rounded)) / 3));
+  return `${Number((rounded / 1000 ** power).toFixed(power > 0 ? 2 : 0))} ${" kMGTP"[power]?.trim()}${unit}`;
+}
+
+/** @param {number} seconds */
+export function ago(seconds) {
+  const [minutes, hours] = [Math.max(0, Math.floor(seconds / 60)), Math.floor(seconds / 3600)];
+  if (hours >= 48) return `${Math.floor(hours / 24)} days ago`;
+  return hours >= 2 ? `${hours} h ago` : `${minutes} min ago`;
+}
+
+/**
+ * @param {string} name
+ * @param {string} value
+ */
+export const figure = (name, value, bad = false) =>
+  make("div", "", make("dt", "", name), make("dd", bad ? "bad" : "", value));

@@ -33,12 +33,17 @@ const (
 	putTimeout  = 20 * time.Second
 )
 
+// anywhere stands for the first copy's node until there is one. Every node is apart from it.
+var anywhere member.Member
+
 // placement is one search for two nodes that will hold a segment. It starts with two attempts. It replaces an
 // attempt that fails, and adds a hedge beside one that is slow. It ends as soon as two nodes on different hosts
 // have given receipts, or two on one host when no other host is worth waiting for.
 //
 // If only one other host is left and it is slow, any worker's save would wait as long. So the placement stores a spare
 // copy on the first host, which shows that this node's own links work, and tells its worker that only the wait is left.
+//
+// While two zones are up, it first looks in the same way for two zones. See zones.go.
 type placement struct {
 	*Client
 	name     disk.Copy
@@ -47,7 +52,9 @@ type placement struct {
 	among    member.Set // if set, the only nodes allowed
 	first    []member.ID
 	worst    fitness
-	spread   bool // fail rather than put both copies on one host
+	least    member.Separation // it fails rather than put the copies closer
+
+	seeksZones bool // and not merely two hosts
 
 	tried      member.Set
 	triedUnfit bool      // a node that is said to be down has been tried
@@ -82,8 +89,13 @@ func (p *placement) run(ctx context.Context) ([]saved.Receipt, error) {
 	defer hedge.Stop()
 	spare := time.NewTimer(spareAfter)
 	defer spare.Stop()
-	spareIsDue := false
+	spareIsDue, began := false, time.Now()
+	p.seeksZones = p.least == member.TwoZones || p.twoZonesUp()
 	for width, widened := Wanted, time.Now(); ; {
+		if p.seeksZones && p.givesUpOnZones(time.Since(began)) {
+			p.seeksZones = false
+			width = max(width, min(p.underWay()+1, maxAttempts)) // which those that it has given up on must not use up
+		}
 		if pair, ok := p.settled(); ok {
 			return p.finish(pair), nil
 		}
@@ -92,7 +104,7 @@ func (p *placement) run(ctx context.Context) ([]saved.Receipt, error) {
 				break
 			}
 		}
-		if spareIsDue {
+		if spareIsDue && !p.seeksZones {
 			p.prepareToWait(ctx)
 		}
 		if len(p.pending) == 0 {
@@ -133,24 +145,24 @@ func (p *placement) settled() ([Wanted]attempt, bool) {
 		return [Wanted]attempt{}, false
 	}
 	first := p.held[0]
-	if i := slices.IndexFunc(p.held, func(a attempt) bool { return a.node.Host != first.node.Host }); i >= 0 {
+	if i := slices.IndexFunc(p.held, func(a attempt) bool { return p.areApart(first.node, a.node) }); i >= 0 {
 		return [Wanted]attempt{first, p.held[i]}, true
 	}
-	_, apart, _ := p.pick(first.node.Host)
-	return [Wanted]attempt{first, p.held[1]}, !p.spread && !apart && !p.awaitsOtherThan(first.node.Host)
+	_, apart, _ := p.pick(first.node)
+	return [Wanted]attempt{first, p.held[1]}, !p.seeksZones && p.least == member.SameHost && !apart && !p.awaitsApartFrom(first.node)
 }
 
-// awaitsOtherThan reports whether an attempt off the given host is still worth waiting for.
-func (p *placement) awaitsOtherThan(host string) bool {
+// awaitsApartFrom reports whether an attempt apart from the given node is still worth waiting for.
+func (p *placement) awaitsApartFrom(first member.Member) bool {
 	return slices.ContainsFunc(p.pending, func(a attempt) bool {
 		switch waited := time.Since(a.began); {
-		case a.node.Host == host:
+		case !p.areApart(first, a.node):
 			return false
 		case p.fitness(a.node.ID) == unfit:
 			return waited < unfitPatience
 		default:
-			first := slices.IndexFunc(p.pending, func(other attempt) bool { return other.node.Host == a.node.Host })
-			return p.priority.Background() || time.Since(p.pending[first].began) < giveUpOnHost || waited < unfitPatience
+			oldest := slices.IndexFunc(p.pending, func(other attempt) bool { return other.node.Host == a.node.Host })
+			return p.priority.Background() || time.Since(p.pending[oldest].began) < giveUpOnHost || waited < unfitPatience
 		}
 	})
 }
@@ -160,16 +172,16 @@ func (p *placement) prepareToWait(ctx context.Context) {
 	if len(p.held) == 0 || len(p.pending) == 0 || p.toldOfWait {
 		return
 	}
-	host, awaited := p.held[0].node.Host, p.pending[0].node.Host
+	first, awaited := p.held[0].node, p.pending[0].node.Host
 	awaitsSeveral := slices.ContainsFunc(p.pending, func(a attempt) bool { return a.node.Host != awaited })
-	if awaitsSeveral || awaited == host {
+	if awaitsSeveral || awaited == first.Host {
 		return
 	}
-	next, apart, found := p.pick(host)
+	next, apart, found := p.pick(first)
 	// Its other slow nodes share the wait. Sound ones are left to the hedges, whose budget spares a cluster that is only busy.
 	for apart && next.Host == awaited && p.fitness(next.ID) != sound && len(p.pending) < maxAttempts-1 {
 		p.try(ctx, next)
-		next, apart, found = p.pick(host)
+		next, apart, found = p.pick(first)
 	}
 	switch {
 	case apart:
@@ -181,14 +193,15 @@ func (p *placement) prepareToWait(ctx context.Context) {
 	}
 }
 
-// The cost of a node is its fitness, or one of these if that is unfit, plus sameHost.
+// The cost of a node is its fitness, or one of these if that is unfit, plus tooClose. Only between nodes of equal
+// cost does it count whether a zone has been slow.
 const (
 	perhapsUp  = 2
-	sameHost   = 3
+	tooClose   = 3
 	lastResort = 5
 )
 
-func (p *placement) cost(m member.Member, host string) (cost int, allowed bool) {
+func (p *placement) cost(m, first member.Member) (cost int, allowed bool) {
 	fitness := p.fitness(m.ID)
 	if p.priority.Background() && p.closed(m.ID) {
 		return 0, false
@@ -201,44 +214,52 @@ func (p *placement) cost(m member.Member, host string) (cost int, allowed bool) 
 	default:
 		cost = lastResort
 	}
-	if m.Host == host {
-		cost += sameHost
+	if !p.areApart(first, m) {
+		cost += tooClose
 	}
-	wrongHost := p.spread && m.Host == host
+	farEnough := first == anywhere || first.SeparationFrom(m) >= p.least
 	eligible := p.among == nil || p.among.Has(m.ID)
-	return cost, fitness <= p.worst && !wrongHost && eligible
+	return cost, fitness <= p.worst && farEnough && eligible
 }
 
-// pick chooses the best node not yet tried, and says whether it is better than any on the given host.
-func (p *placement) pick(host string) (best member.Member, apart, found bool) {
-	bestCost := 0
+// pick chooses the best node not yet tried, and says whether it is better than any that is too close to the first.
+func (p *placement) pick(first member.Member) (best member.Member, apart, found bool) {
+	bestCost, inSlowZone := 0, false
 	p.visitByPreference(p.first, func(m member.Member) bool {
 		if p.tried.Has(m.ID) {
 			return true
 		}
-		cost, allowed := p.cost(m, host)
-		cheapest := !found || cost < bestCost
+		cost, allowed := p.cost(m, first)
+		leavesSlowZone := cost == bestCost && inSlowZone && !p.awaitsZoneOf(m)
+		cheapest := !found || cost < bestCost || leavesSlowZone
 		if allowed && cheapest {
-			best, bestCost, found = m, cost, true
+			best, bestCost, found, inSlowZone = m, cost, true, p.awaitsZoneOf(m)
 		}
-		return !found || bestCost > 0
+		return !found || bestCost > 0 || inSlowZone
 	})
-	return best, found && bestCost < sameHost, found
+	return best, found && bestCost < tooClose, found
+}
+
+// anchor is the node from which the second copy must keep away.
+func (p *placement) anchor() member.Member {
+	switch {
+	case len(p.held) > 0:
+		return p.held[0].node
+	case len(p.pending) > 0:
+		return p.pending[0].node
+	}
+	return anywhere
 }
 
 // launch starts one more attempt, unless it is better to wait for those in progress.
 func (p *placement) launch(ctx context.Context) bool {
-	host := "\x00" // no node's, until there is a copy to keep away from
-	if len(p.held) > 0 {
-		host = p.held[0].node.Host
-	} else if len(p.pending) > 0 {
-		host = p.pending[0].node.Host
-	}
-	node, apart, found := p.pick(host)
+	first := p.anchor()
+	node, apart, found := p.pick(first)
 	if !found {
 		return false
 	}
-	if !apart && p.awaitsOtherThan(host) {
+	mustWait := p.seeksZones || p.awaitsApartFrom(first)
+	if !apart && first != anywhere && mustWait {
 		return false
 	}
 	p.try(ctx, node)

@@ -51,17 +51,24 @@ func (p *placement) fitness(id member.ID) fitness {
 // ring is the ring of one list of members.
 type ring struct {
 	members []member.Member
+	zones   []string
+	nodesIn map[string]int // each zone
 	home.Ring
 }
 
 // HomeOf is the node that the shipped balancer should ask for a segment, whose key is written out.
-func (s *Client) HomeOf(file string) member.ID {
+func (s *Client) HomeOf(file string) member.ID { return s.currentRing().Of(file, s.cfg.Up) }
+
+func (s *Client) currentRing() *ring {
 	r, members := s.ring.Load(), s.cfg.Net.Members()
-	if r == nil || !slices.EqualFunc(r.members, members, func(a, b member.Member) bool { return a.ID == b.ID }) {
-		r = &ring{members, home.NewRing(members)}
+	if r == nil || !slices.EqualFunc(r.members, members, func(a, b member.Member) bool { return a.ID == b.ID && a.Zone == b.Zone }) {
+		r = &ring{members, member.Zones(members), map[string]int{}, home.NewRing(members)}
+		for _, m := range members {
+			r.nodesIn[m.Zone]++
+		}
 		s.ring.Store(r)
 	}
-	return r.Of(file, s.cfg.Up)
+	return r
 }
 
 // twoHostsUp reports whether copies could go on two hosts. A member counts its own in any case.
@@ -92,7 +99,7 @@ func (s *Client) Peers() iter.Seq[member.ID] {
 }
 
 // visitByPreference visits the members in this node's order of preference, until visit returns false:
-// first the given ones, then its partners on other hosts in random order, then all.
+// first the given ones, then its partners, in other zones or else on other hosts, in random order, then all.
 func (s *Client) visitByPreference(first []member.ID, visit func(member.Member) bool) {
 	for _, id := range first {
 		if m, ok := s.cfg.Net.Member(id); ok && !visit(m) {
@@ -105,17 +112,21 @@ func (s *Client) visitByPreference(first []member.ID, visit func(member.Member) 
 	}
 	// Every node strides round the same ring, so each is a partner of about as many others.
 	at := slices.IndexFunc(members, func(m member.Member) bool { return m.ID == s.cfg.Self })
-	home, stride := "", ringStride(len(members))
+	self, stride := anywhere, ringStride(len(members))
 	if at >= 0 {
-		home = members[at].Host
+		self = members[at]
 	} else { // a worker's random id gives it a place
 		at = int(s.cfg.Self % member.ID(len(members)))
 	}
 	ring := func(step int) member.Member { return members[(at+step*stride)%len(members)] }
 
+	apart := member.TwoHosts
+	if self.Zone != "" && len(s.currentRing().zones) > 1 {
+		apart = member.TwoZones
+	}
 	near := make([]int, 0, partners)
 	for step := 0; step < len(members) && len(near) < partners; step++ {
-		if ring(step).Host != home {
+		if self.SeparationFrom(ring(step)) >= apart {
 			near = append(near, step)
 		}
 	}

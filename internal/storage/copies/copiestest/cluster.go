@@ -8,6 +8,7 @@ import (
 	"context"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -67,7 +68,7 @@ type Node struct {
 	Metrics *prometheus.Registry
 }
 
-// InMemory starts one node for each host label. It uses no sockets, for a test that runs in testing/synctest.
+// InMemory starts one node for each host label, such as "a" or "a@east". It uses no sockets, for a test that runs in testing/synctest.
 func InMemory(t testing.TB, hosts ...string) *Cluster {
 	t.Helper()
 	return start(t, peertest.InMemory(t, len(hosts)), hosts)
@@ -78,7 +79,7 @@ func start(t testing.TB, peers *peertest.Cluster, hosts []string) *Cluster {
 	c := &Cluster{Peers: peers, Ledger: ledger.OpenMemory(), t: t, nodes: map[member.ID]*Node{}}
 	c.members = c.Peers.Members()
 	for i, host := range hosts {
-		c.members[i].Host = host
+		c.members[i].Host, c.members[i].Zone, _ = strings.Cut(host, "@")
 	}
 	c.Import(Length)
 	for _, m := range c.members {
@@ -152,8 +153,9 @@ func (c *Cluster) Restart(id member.ID, device *disktest.Disk) {
 	files, err := disk.Open(disk.Config{Dir: "/segments", FS: device})
 	require.NoError(c.t, err)
 	n, boot := &Node{Disk: device, Store: files, Metrics: prometheus.NewRegistry()}, c.Ledger.Boot(id)+1
+	location := c.Location
 	n.Archive = archive.New(archive.Config{
-		Location: c.Location, Mark: cmp.Or(c.Mark, "00c0ffee"), History: c.History, Connect: c.Connect,
+		Location: func() string { return location }, Mark: cmp.Or(c.Mark, "00c0ffee"), History: c.History, Connect: c.Connect,
 		Ledger: c.Ledger, Store: files, Net: net, Metrics: n.Metrics,
 	})
 	n.Service = copies.New(copies.Config{

@@ -1,0 +1,31 @@
+package importer
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/wick-cluster/wick/internal/catalog"
+	"github.com/wick-cluster/wick/internal/catalog/owners"
+	"github.com/wick-cluster/wick/internal/media"
+)
+
+// checkDatesOfDeleted refuses a row that brings a title back and is silent on a date that the title had, or is from
+// an export that is older than that date. A deletion lifts the dates, so to delete a title and import it afresh would
+// otherwise air it before its embargo or after its end.
+func (r *Import) checkDatesOfDeleted(row *catalog.Row, willHave media.Availability) error {
+	files, err := r.Ledger.FilesOf(row.ID)
+	if err != nil {
+		return err
+	}
+	ask := func(column string, date media.Date) error {
+		return fmt.Errorf(`it was deleted with %s %s: import a row that has a date in that column, or "none"`, column, date.Time().Format(time.RFC3339Nano))
+	}
+	from, until := owners.Owner{TitleFiles: files}.DatesBeforeDeletion()
+	switch {
+	case from > media.DateOf(time.Now()) && row.From == nil && willHave.From == 0:
+		return ask("available_from", from)
+	case until != 0 && row.Until == nil && willHave.Until == 0:
+		return ask("available_until", until)
+	}
+	return checkOutdated(row, media.Availability{From: from, Until: until})
+}
