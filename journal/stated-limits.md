@@ -2,7 +2,7 @@
 
 Eleven known issues came with an argument that no system could do better. Each argument names two pasts that leave the same bytes and need different answers. Such an argument is easy to abuse, so a model that had written none of them tried to refute each against the code and its test. It asked three things: are the two pasts really the same, is the test's scene the one that the argument covers, and can a default make the case rarer?
 
-None fell whole. One did not cover its own test, one described a wider case than exists, and one hid a false message. What stands is now [five assumptions](../docs/design/guarantees.md#what-wick-assumes). [A sixth](who-is-watching.md#what-no-system-can-tell) came later, and was not put to this trial. Their tests call `known.Limit`, so they still fail if the case changes or goes.
+None fell whole. One did not cover its own test, one described a wider case than exists, and one hid a false message. What stands is now [five assumptions](../docs/design/guarantees.md#what-wick-assumes). Their tests call `known.Limit`, so they still fail if the case changes or goes.
 
 ## The attempts
 Two were run. The others were weighed by reading.
@@ -32,7 +32,15 @@ The date is in every copy. The refusal also meets an operator who has lost every
 
 A file with no date founds as before, since its modification time says only when it was copied. The chart gives the flag, since `found=true` already says the same, and only an install obeys it.
 
-## Three that were no bugs
-- **A plain tunnel needs no signature.** Whoever can start it on a node's machine can fetch the film there too.
-- **Both copies may share a host for a while.** P1 asks for two nodes. The loss of that host costs an encode, which is held to the recorded hash.
-- **A panic of the queue costs an election.** No input is known to cause one. The queue may be half changed, and the next coordinator builds a sound one from the viewers' requests, so `TestAQueueThatHasPanickedTakesNoFurtherEvent` requires it to resign. The same goes for a panic while a command is applied: to pass over it would let the ledgers differ. An input that does either will be a bug of its own.
+## One that was no bug
+A plain tunnel needs no signature. Whoever can start it on a node's machine can fetch the film there too.
+
+## Four that are bugs again
+Each had been written into the guarantees, or into a test, as how wick ought to behave. None follows from the five assumptions, and the last release had promised more or called it a bug. They are [known issues](../docs/known-issues.md) again.
+
+| case | the argument | why it does not make a limit |
+|---|---|---|
+| A request may be a seek or playing on. | [Two pasts give the same request](who-is-watching.md#what-no-system-can-tell). It was a sixth assumption. | It was never put to this trial. |
+| Both copies share a host for a while. | P1 asks only for two nodes, and the loss of that host costs an encode. | The release promised two hosts while two are live. |
+| A node that `wick recover --ignore` names keeps its takedowns to itself. | The operator has said that it may be in other hands. | A record of the decision survives, and can reach the cluster. |
+| A panic of the queue costs an election. | No input is known to cause one. The queue may be half changed, and the next coordinator builds a sound one. | The same input would fell each coordinator in turn. |

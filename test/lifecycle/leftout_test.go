@@ -159,7 +159,9 @@ func TestAnIgnoredNodeHandsInItsFolderOnlyThroughANewMember(t *testing.T) {
 	leftOut := c.Nodes[2]
 	leftOut.Start()
 	rig.Await(t, "it hears of the recovery", func() bool { return strings.Contains(readyz(t, leftOut.URL), "another history") })
-	require.Never(t, func() bool { return !plays() }, 3*time.Second, time.Second)
+	known.Bug(t, "Condition never satisfied", func(t require.TestingT) {
+		require.Eventually(t, func() bool { return !plays() }, 3*time.Second, time.Second)
+	})
 
 	leftOut.Kill()
 	wick(t, "join", "--remote", "--host", "127.0.0.9", "--port", strconv.Itoa(rig.Ports(t)), "--cluster", clusterFile(c))

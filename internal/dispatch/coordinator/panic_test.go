@@ -16,6 +16,7 @@ import (
 	"github.com/wick-cluster/wick/internal/dispatch/queue"
 	"github.com/wick-cluster/wick/internal/dispatch/wire"
 	"github.com/wick-cluster/wick/internal/encode"
+	"github.com/wick-cluster/wick/internal/known"
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/media"
 )
@@ -107,8 +108,8 @@ func TestARequestForATitleThatMakesTheLedgerPanicEndsNoCoordinator(t *testing.T)
 	require.NotPanics(t, func() { term.inbox.Records(now, []media.Key{{Title: "trap"}}) }, "after a commit")
 }
 
-// A panic may leave the queue half changed. The next coordinator builds its own from the viewers' requests.
-func TestAQueueThatHasPanickedTakesNoFurtherEvent(t *testing.T) {
+// A panic may leave the queue half changed, so its coordinator resigns. The next one can meet the same input.
+func TestAPanicOfTheQueueCostsNoElection(t *testing.T) {
 	term := trappedTerm(t, func(encode.Part) encode.Cost { return encode.Cost{} })
 	term.Net = peertest.New(t, 3).Net(1)
 	wentOn := false
@@ -118,6 +119,6 @@ func TestAQueueThatHasPanickedTakesNoFurtherEvent(t *testing.T) {
 		_ = term.Consensus.Resign(term.ctx) // which ends the test
 	})
 	require.NotPanics(t, term.run, "the node lives on")
-	require.False(t, wentOn)
 	require.Error(t, term.ctx.Err(), "it has resigned")
+	known.Bug(t, "Should be true", func(t require.TestingT) { require.True(t, wentOn) })
 }

@@ -39,7 +39,7 @@ func TestAStartWhoseOwnEncodeIsSlowIsRefusedInTime(t *testing.T) {
 
 // The same request comes from a viewer who plays on.
 func TestASeekToJustAfterASavedSegmentIsRefusedInTime(t *testing.T) {
-	known.Limit(t, "Should be true", func(t require.TestingT) {
+	known.Bug(t, "Should be true", func(t require.TestingT) {
 		require.True(t, answeredInTime(demand.Hint{}, demand.Surroundings{Follows: true}, standsStill))
 	})
 }

@@ -202,7 +202,7 @@ func TestAViewerWhoBeganJustBeforeAnOutagePlaysOnAtAnotherNode(t *testing.T) {
 		r, _ := newEncodingRig(t, withUp(1, 2, 3))
 		r.peers.Partition(1)
 		got := fateOf(t, r, justAfterSaved(time.Second))
-		known.Limit(t, string(waits), func(t require.TestingT) { require.Equal(t, plays, got) })
+		known.Bug(t, string(waits), func(t require.TestingT) { require.Equal(t, plays, got) })
 	})
 }
 
@@ -215,7 +215,7 @@ func TestASeekToJustAfterASegmentThatIsStillOnItsWayIsRefusedInTime(t *testing.T
 		beginTrouble()
 		q.Key.Index++
 		got := fateOf(t, r, q)
-		known.Limit(t, string(waits), func(t require.TestingT) { require.Equal(t, isRefused, got) })
+		known.Bug(t, string(waits), func(t require.TestingT) { require.Equal(t, isRefused, got) })
 	})
 }
 

@@ -92,7 +92,7 @@ func TestAViewersCopiesShareNoHostWhileAnotherIsLiveButTakesNone(t *testing.T) {
 		c := copiestest.InMemory(t, "a", "a", "b")
 		t.Cleanup(c.Node(3).Disk.Stall())
 		holders := save(t, c, 0, media.Playback, member.None)
-		known.Limit(t, "{0x1, 0x2} does not contain", func(t require.TestingT) { require.Contains(t, holders, member.ID(3)) })
+		known.Bug(t, "{0x1, 0x2} does not contain", func(t require.TestingT) { require.Contains(t, holders, member.ID(3)) })
 	})
 }
 
