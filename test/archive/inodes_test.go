@@ -18,7 +18,7 @@ func TestDisksThatRunOutOfInodesEvict(t *testing.T) {
 	c := rig.Up(t, rig.Options{BytesScale: rig.FileScale, Flags: []string{"--archive", location}, Env: bucket.Env()})
 	disks := c.MountDisksOf("512M")
 	rig.Await(t, "the archive works", func() bool { return c.Metric("wick_archive_writable") == 3 })
-	saved := c.Save(6)
+	saved := c.Fill(6)
 	written := func() float64 { return c.Metric(`wick_archive_bytes_total{direction="written"}`) }
 	require.Zero(t, written(), "the disks have room")
 

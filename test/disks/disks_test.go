@@ -36,7 +36,7 @@ func TestEmptyDisks(t *testing.T) {
 	rig.Parallel(t)
 	c := rig.Up(t, rig.Options{Nodes: 5})
 	audience := c.Watch()
-	saved, victims := c.Save(30), largestMinority(c)
+	saved, victims := c.Fill(30), largestMinority(c)
 
 	rig.Kill(victims...)
 	for _, n := range victims {
@@ -65,7 +65,7 @@ func TestOldDisks(t *testing.T) {
 	coordinator.Kill()
 	c.Coordinator(c.Except(coordinator)...)
 	startAll(c, []*rig.Node{coordinator})
-	saved := c.Save(30)
+	saved := c.Fill(30)
 
 	rig.Kill(victims...)
 	for _, restore := range restores {
@@ -85,7 +85,7 @@ func TestWholeClusterReturnsWithAnOldAndAnEmptyDisk(t *testing.T) {
 	audience := c.Watch()
 	victims := largestMinority(c)
 	restore := victims[0].Backup()
-	saved := c.Save(30)
+	saved := c.Fill(30)
 
 	rig.Kill(c.Nodes...)
 	end := audience.NoMajority()
@@ -117,7 +117,7 @@ func damageCopies(t *testing.T, options rig.Options) {
 	c := rig.Up(t, options)
 	audience := c.Watch()
 	damages := []func(rig.Copy){rig.Copy.Flip, rig.Copy.Cut, rig.Copy.Delete}
-	saved, number := c.Save(12), 0
+	saved, number := c.Fill(12), 0
 	for key, digest := range saved {
 		for _, holder := range c.Nodes[0].Holders(key)[:1+number%2] { // one copy, or both
 			stored, ok := holder.Copy(key, digest)
@@ -144,7 +144,7 @@ func TestRottenLogAndLedger(t *testing.T) {
 			rig.Parallel(t)
 			c := rig.Up(t, rig.Options{Nodes: 5, Catalog: rig.Titles(40_000, 600)}) // too many to stay in memory
 			audience := c.Watch()
-			saved, victim := c.Save(30), c.Nodes[0]
+			saved, victim := c.Fill(30), c.Nodes[0]
 			rig.Await(t, "the ledger has a table", func() bool {
 				return slices.ContainsFunc(victim.Files("ledger"), func(path string) bool { return strings.HasSuffix(path, ".sst") })
 			})
@@ -185,7 +185,7 @@ func sickDisk(t *testing.T, cause string, sicken func(*rig.Disk) (cure func())) 
 			c := rig.Up(t, rig.Options{Nodes: 5})
 			disks := c.MountDisks()
 			audience := c.Watch()
-			saved := c.Save(10)
+			saved := c.Fill(10)
 			victim, _ := c.Coordinator()
 			if role == "follower" {
 				victim = c.Except(victim)[0]
@@ -196,8 +196,7 @@ func sickDisk(t *testing.T, cause string, sicken func(*rig.Disk) (cure func())) 
 			cure := sicken(disks[victim])
 			rig.Await(t, "the fault shows", func() bool {
 				state := rest[0].Sees(victim)
-				down := state.ID != "" && !state.Up
-				return strings.Contains(state.Fault, cause) || down
+				return strings.Contains(state.Fault, cause) || !state.Up
 			})
 			keys := c.NewTitles(8)
 			for i, reply := range rig.BeginAll(keys, rest...) {

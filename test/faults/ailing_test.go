@@ -60,7 +60,7 @@ func TestFollowerThatLosesPackets(t *testing.T) {
 func othersAreUnharmed(t *testing.T, c *rig.Cluster, victim *rig.Node, strike func(*rig.Node) (mend func())) (epochs int) {
 	const rounds = int(faultLength / askEvery)
 	audience, healthy := c.Watch(), c.Except(victim)
-	saved, cold, withdrawn := c.Save(rounds, victim), c.NewTitles(rounds), c.NewTitle()
+	saved, cold, withdrawn := c.Fill(rounds, victim), c.NewTitles(rounds), c.NewTitle()
 	warm := saved.Keys()
 	_, before := c.Coordinator()
 
@@ -85,7 +85,7 @@ func othersAreUnharmed(t *testing.T, c *rig.Cluster, victim *rig.Node, strike fu
 	})
 	asking.Go(func() {
 		for ; time.Since(struck) < faultLength; time.Sleep(askEvery / 10) {
-			if healthy[0].Status().Epoch > before {
+			if healthy[0].Peek().Epoch > before {
 				t.Logf("the coordinator gave way after %v", time.Since(struck).Round(time.Millisecond))
 				return
 			}

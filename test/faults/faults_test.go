@@ -87,7 +87,7 @@ func (x *trial) mendAfter(length time.Duration) {
 func TestCoordinator(t *testing.T) {
 	eachFault(t, rig.Options{Nodes: 5}, func(t *testing.T, x *trial) {
 		audience := x.Watch()
-		saved, cold := x.Save(10), x.NewTitles(3)
+		saved, cold := x.Fill(10), x.NewTitles(3)
 		old, epoch := x.Coordinator()
 		rest := x.Except(old)
 		inFlight := rest[0].Begin(rig.Path(cold[0]))
@@ -149,7 +149,7 @@ func TestBothHolders(t *testing.T) {
 func TestLargestMinority(t *testing.T) {
 	eachFault(t, rig.Options{Nodes: 7}, func(t *testing.T, x *trial) {
 		audience := x.Watch()
-		saved, cold := x.Save(14), x.NewTitles(4)
+		saved, cold := x.Fill(14), x.NewTitles(4)
 		coordinator, _ := x.Coordinator()
 		others := x.Except(coordinator)
 		minority, survivors := []*rig.Node{coordinator, others[0], others[1]}, others[2:]
@@ -172,7 +172,7 @@ func TestMajority(t *testing.T) {
 		coordinator, _ := x.Coordinator()
 		others := x.Except(coordinator)
 		survivors := []*rig.Node{coordinator, others[0]}
-		saved, cold := x.Save(10), x.NewTitles(4)
+		saved, cold := x.Fill(10), x.NewTitles(4)
 		within := rig.Saved{}
 		for key, digest := range saved {
 			if slices.ContainsFunc(others[0].Holders(key), func(n *rig.Node) bool { return slices.Contains(survivors, n) }) {

@@ -23,7 +23,7 @@ func TestRandomFaults(t *testing.T) {
 	c := rig.Up(t, rig.Options{Nodes: 5, Prewarm: true})
 	c.Unbundle(nil)
 	audience := c.Watch("--duration", "2h")
-	saved := c.Save(20)
+	saved := c.Fill(20)
 	strikeAtRandom(c)
 	saved.ServedBy(c.Nodes...)
 	audience.Judge()
@@ -35,7 +35,7 @@ func TestRandomFaultsShowNoDataRace(t *testing.T) {
 	c := rig.Up(t, rig.Options{Nodes: 5, Prewarm: true, BytesScale: 0.02, Binary: rig.RacingBinary(t)})
 	c.Unbundle(nil)
 	c.Watch("--duration", "2h")
-	saved := c.Save(20)
+	saved := c.Fill(20)
 	strikeAtRandom(c)
 	saved.ServedBy(c.Nodes...)
 }

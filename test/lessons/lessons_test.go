@@ -72,7 +72,7 @@ func successor(t *testing.T, nodes []*rig.Node, after uint64) (winner *rig.Node,
 	t.Helper()
 	rig.Await(t, "there is a successor", func() bool {
 		for _, n := range nodes {
-			if status := n.Status(); status.Coordinator == n.ID && status.Epoch > after {
+			if status := n.Peek(); status.Coordinator == n.ID && status.Epoch > after {
 				winner, epoch = n, status.Epoch
 			}
 		}
@@ -199,7 +199,7 @@ func TestCommitsRecoverAfterEveryTimeout(t *testing.T) {
 	c := rig.Up(t, rig.Options{})
 	disks := c.MountDisks()
 	audience := c.Watch()
-	saved, cold := c.Save(6), c.NewTitles(6)
+	saved, cold := c.Fill(6), c.NewTitles(6)
 	rig.BeginAll(cold[:3], c.Nodes...)
 	c.Nodes[0].AwaitWorker(cold[0])
 
@@ -263,7 +263,7 @@ func TestFirstWaiterCancelsAndTheEncodeCrashes(t *testing.T) {
 	const waiters, cores = 3000, 4
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(min(cores, runtime.NumCPU())))
 	c := rig.Up(t, rig.Options{})
-	c.Save(6)
+	c.Fill(6)
 	key := c.NewTitle()
 	replies := make(chan rig.Reply, waiters)
 	var crowd []func()

@@ -40,7 +40,7 @@ func TestRecoverFromAWipedMajority(t *testing.T) {
 
 	lost, survivors := c.Nodes[:3], c.Nodes[3:]
 	wipe(t, lost, "")
-	rig.Await(t, "the survivors notice", func() bool { return !survivors[0].Ready() && !survivors[1].Ready() })
+	rig.Await(t, "the survivors notice", func() bool { return survivors[0].Unready() && survivors[1].Unready() })
 	require.Contains(t, wick(t, "status", "--cluster", clusterFile(c)), "No coordinator")
 	require.Contains(t, refused(t, recoverArgs...), "nothing was changed")
 	err := lost[0].API.AcceptLoss(t.Context(), nil, false)
@@ -70,7 +70,7 @@ func TestRecoverKnowsTheMembersBetterThanTheClusterFile(t *testing.T) {
 	c.Wick("remove", removed.ID)
 	rig.Await(t, "the removed node stops", func() bool { return !removed.Running() })
 	wipe(t, c.Nodes[:2], "")
-	rig.Await(t, "the survivor notices", func() bool { return !c.Nodes[2].Ready() })
+	rig.Await(t, "the survivor notices", c.Nodes[2].Unready)
 	require.Contains(t, refused(t, "recover", "--cluster", clusterFile(c)), "go on from the ledger of n3")
 
 	removed.Wipe()

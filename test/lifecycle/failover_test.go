@@ -22,10 +22,10 @@ func TestRecoveryGoesOnWithoutASurvivorThatIsCutOff(t *testing.T) {
 	c.Coordinator(c.Except(cut)...)
 	saved := c.Save(2, c.Nodes[3])
 	wipe(t, c.Nodes[:3], "")
-	rig.Await(t, "the survivors notice", func() bool { return !c.Nodes[3].Ready() && !cut.Ready() })
+	rig.Await(t, "the survivors notice", func() bool { return c.Nodes[3].Unready() && cut.Unready() })
 
 	require.Contains(t, c.Operate("recover", "--accept-loss", "--no-backup"), "The cluster serves again.")
-	require.False(t, cut.Ready())
+	require.True(t, cut.Unready())
 	c.Heal()
 	rig.Await(t, "the survivor joins", cut.Ready)
 	saved.ServedBy(cut)

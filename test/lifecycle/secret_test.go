@@ -232,7 +232,7 @@ func (c ownFiles) suffers(random *rand.Rand) {
 	case 2:
 		c.Note("all but %s lose their folders", n.ID)
 		wipe(c.t, c.Except(n), "")
-		rig.Await(c.t, "the survivor notices", func() bool { return !n.Ready() })
+		rig.Await(c.t, "the survivor notices", n.Unready)
 		c.Operate("recover", "--accept-loss", "--no-backup")
 	case 3:
 		c.Note("every ledger is lost")
@@ -308,7 +308,7 @@ func TestARecoveryInMidRotationReachesNodesOnTheirOldFiles(t *testing.T) {
 	c := upOnOwnFiles(t)
 	c.Operate("secret", "rotate")
 	wipe(t, c.Nodes[1:], "")
-	rig.Await(t, "the survivor notices", func() bool { return !c.Nodes[0].Ready() })
+	rig.Await(t, "the survivor notices", c.Nodes[0].Unready)
 	c.Operate("recover", "--accept-loss", "--no-backup")
 	c.Coordinator()
 }

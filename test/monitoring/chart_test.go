@@ -29,7 +29,7 @@ func TestTheChartsServiceKeepsANodeThatStillServesWithoutAMajority(t *testing.T)
 	saved := c.Save(1)
 	survivor := c.Nodes[0].Holders(saved.Keys()[0])[0]
 	rig.Kill(c.Except(survivor)...)
-	rig.Await(t, "the survivor misses the majority", func() bool { return !survivor.Ready() })
+	rig.Await(t, "the survivor misses the majority", survivor.Unready)
 	saved.ServedBy(survivor)
 	status := func() int { return survivor.Get(string(probe[1])).Status }
 	require.Equal(t, http.StatusOK, status())

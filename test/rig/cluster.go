@@ -78,9 +78,11 @@ type Cluster struct {
 	up       *harness.Cluster
 	imported int      // titles made by NewTitles
 	network  *network // on real processes, nil until Unbundle
+	prewarms bool
+	witness  *witness
 }
 
-// Up starts a cluster and waits until it is ready.
+// Up starts a cluster and waits until it has settled.
 func Up(t testing.TB, o Options) *Cluster {
 	t.Helper()
 	binary := Binary(t)
@@ -93,6 +95,8 @@ func Up(t testing.TB, o Options) *Cluster {
 	folder, err := os.MkdirTemp(o.parent(), "wick-test-") //nolint:usetesting // it may be kept
 	require.NoError(t, err)
 	c := &Cluster{t: t, scratch: folder, Dir: filepath.Join(folder, "data"), port: cmp.Or(o.Port, Ports(t))}
+	c.prewarms, c.witness = o.Prewarm, &witness{t: t}
+	witnesses.Store(c.witness, nil)
 	c.up = &harness.Cluster{Binary: binary, Dir: c.Dir, Env: append(envOf(binary), o.Env...), Log: filepath.Join(folder, "up.log")}
 	t.Cleanup(c.cleanUp)
 	if o.Data != nil {
@@ -112,6 +116,7 @@ func Up(t testing.TB, o Options) *Cluster {
 	if simulated() {
 		c.network = newNetwork(c.Nodes)
 	}
+	c.Settle()
 	return c
 }
 
@@ -139,6 +144,7 @@ func (c *Cluster) Start(flags ...string) {
 		n.API.HTTP = client
 		c.Nodes = append(c.Nodes, n)
 	}
+	c.witness.watch(c.Token, c.Nodes)
 }
 
 // Stop ends "wick up" as an operator would, and the nodes that were started apart from it.
@@ -148,27 +154,38 @@ func (c *Cluster) Stop() {
 }
 
 func (c *Cluster) cleanUp() {
+	witnesses.Delete(c.witness)
+	if c.t.Failed() { // before the stop, which hands the office on
+		_, logs := c.logs()
+		c.t.Logf("the epochs:\n%s", epochs(logs))
+	}
 	c.Stop()
-	logs, _ := filepath.Glob(filepath.Join(c.Dir, "logs", "*"))
-	logs = append(logs, c.up.Log)
-	for _, path := range logs {
-		text, _ := os.ReadFile(path)
-		for _, alarm := range []string{"\npanic: ", "\nfatal error: ", "WARNING: DATA RACE"} {
-			if at := strings.Index("\n"+string(text), alarm); at >= 0 {
-				c.t.Errorf("%s:\n%.4000s", filepath.Base(path), text[at:])
-			}
+	names, logs := c.logs()
+	for i, log := range logs {
+		checkForAlarms(c.t, names[i], log)
+	}
+	if c.t.Failed() {
+		for _, dump := range c.witness.kept() {
+			c.t.Log(dump)
 		}
-	}
-	if os.Getenv("RIG_KEEP") != "" && c.t.Failed() {
-		c.t.Logf("kept %s", c.scratch)
-		return
-	}
-	for _, path := range logs {
-		if text, _ := os.ReadFile(path); c.t.Failed() {
-			c.t.Logf("the end of %s:\n%s", filepath.Base(path), text[max(0, len(text)-3000):])
+		if os.Getenv("RIG_KEEP") != "" {
+			c.t.Logf("kept %s", c.scratch)
+			return
+		}
+		for i, log := range logs {
+			c.t.Logf("the end of %s:\n%s", names[i], log[max(0, len(log)-3000):])
 		}
 	}
 	assert.NoError(c.t, os.RemoveAll(c.scratch))
+}
+
+func (c *Cluster) logs() (names, texts []string) {
+	paths, _ := filepath.Glob(filepath.Join(c.Dir, "logs", "*"))
+	for _, path := range append(paths, c.up.Log) {
+		text, _ := os.ReadFile(path)
+		names, texts = append(names, filepath.Base(path)), append(texts, string(text))
+	}
+	return names, texts
 }
 
 // Node finds a node by its id.
@@ -192,9 +209,9 @@ func (c *Cluster) Coordinator(among ...*Node) (coordinator *Node, epoch uint64) 
 		among = c.Nodes
 	}
 	Await(c.t, "the nodes agree on a coordinator", func() bool {
-		coordinator, epoch = nil, among[0].Status().Epoch
+		coordinator, epoch = nil, among[0].Peek().Epoch
 		for _, n := range among {
-			status := n.Status()
+			status := n.Peek()
 			if status.Coordinator == "" || status.Epoch != epoch || !n.Ready() {
 				return false
 			}

@@ -12,6 +12,7 @@ import (
 func (c *Cluster) Try(args ...string) (string, error) {
 	c.t.Helper()
 	out, err := Command(c.up.Binary, append(args, c.address()...)...).CombinedOutput()
+	checkForAlarms(c.t, "wick "+args[0], string(out))
 	return string(out), err
 }
 

@@ -39,6 +39,7 @@ func (c *Cluster) Join() (args []string, start func() *Node) {
 		n.API.HTTP = client
 		c.Nodes = append(slices.Clone(c.Nodes), n)
 		c.network.nodes = c.Nodes
+		c.witness.watch(c.Token, c.Nodes)
 		n.Start()
 		return n
 	}

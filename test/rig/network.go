@@ -98,7 +98,7 @@ func (c *Cluster) startApart(prepare func()) {
 	for _, n := range c.Nodes {
 		n.Start()
 	}
-	c.Coordinator()
+	c.Settle()
 }
 
 // Mute holds back all that some nodes send to others. The opposite direction still works.

@@ -11,7 +11,6 @@ import (
 	"strconv"
 	"strings"
 	"syscall"
-	"time"
 
 	"github.com/prometheus/procfs"
 	"github.com/stretchr/testify/require"
@@ -70,21 +69,6 @@ func cpuOfChildren(prefix string, nodes ...*Node) map[int]float64 {
 	return seconds
 }
 
-// AwaitIdleEncoders waits until no wick-encoder has started, ended or worked for 2 s. That is twice as long as a node
-// takes to begin on its spare ones, after its start or the first import of real video. Those take it over a second of CPU.
-func (c *Cluster) AwaitIdleEncoders() {
-	c.t.Helper()
-	const program = "wick-encoder"
-	last, since := cpuOfChildren(program, c.Nodes...), time.Now()
-	Await(c.t, "the encoders are idle", func() bool {
-		time.Sleep(200 * time.Millisecond) // since a look at every process takes CPU from them
-		if now := cpuOfChildren(program, c.Nodes...); !maps.Equal(now, last) {
-			last, since = now, time.Now()
-		}
-		return time.Since(since) > 2*time.Second
-	})
-}
-
 // SignalEncoders sends a signal to the node's child processes, and gives their number.
 func (n *Node) SignalEncoders(s syscall.Signal) int {
 	children := n.Children()
@@ -92,43 +76,6 @@ func (n *Node) SignalEncoders(s syscall.Signal) int {
 		_ = syscall.Kill(pid, s) // it may have just ended
 	}
 	return len(children)
-}
-
-// glance bounds a question to a node that may be paused.
-func glance() (context.Context, context.CancelFunc) {
-	return context.WithTimeout(context.Background(), 2*time.Second)
-}
-
-// Ready reports whether /readyz answers 200, or would but for a backup that the cluster awaits.
-func (n *Node) Ready() bool {
-	ctx, cancel := glance()
-	defer cancel()
-	err := n.API.TakesCommands(ctx)
-	if err != nil && strings.Contains(err.Error(), "disk stalled") { // which turns away commands, but no viewers
-		err = n.API.Ready(ctx)
-	}
-	return err == nil
-}
-
-// Status is the node's status, or the zero value if it gives none.
-func (n *Node) Status() api.Status {
-	ctx, cancel := glance()
-	defer cancel()
-	status, _ := n.API.Status(ctx)
-	return status
-}
-
-// Sees gives what this node's cluster page says of another, or the zero value if it gives none.
-func (n *Node) Sees(other *Node) (state api.Node) {
-	ctx, cancel := glance()
-	defer cancel()
-	cluster, _ := n.API.Cluster(ctx)
-	for _, listed := range cluster.Nodes {
-		if listed.ID == other.ID && cluster.Partial == "" {
-			state = listed
-		}
-	}
-	return state
 }
 
 // Worker gives the node that has the lease on a segment, or nil.

@@ -31,6 +31,8 @@ import (
 // Patience bounds waits for things that must happen but have no promised time.
 const Patience = 60 * time.Second
 
+const pollEvery = 20 * time.Millisecond
+
 var (
 	scratch string          // lasts as long as this process
 	built   programs.Folder // holds the programs that the tests run
@@ -173,8 +175,12 @@ func run(program string, args ...string) (stdout, stderr string, err error) {
 // Await polls until a condition holds, on the test's own goroutine.
 func Await(t testing.TB, what string, holds func() bool) {
 	t.Helper()
-	for giveUp := time.Now().Add(Patience); !holds(); time.Sleep(20 * time.Millisecond) {
-		require.True(t, time.Now().Before(giveUp), "gave up waiting until %s", what)
+	for giveUp := time.Now().Add(Patience); !holds(); time.Sleep(pollEvery) {
+		inTime := time.Now().Before(giveUp)
+		if !inTime {
+			dumpClustersOf(t, "gave up waiting until "+what)
+		}
+		require.True(t, inTime, "gave up waiting until %s", what)
 	}
 }
 

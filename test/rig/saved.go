@@ -92,22 +92,57 @@ func (c *Cluster) CatchWorker(origin, coordinator *Node) (caught Encoding) {
 	return caught
 }
 
-// Save has so many new segments made, through the given nodes or all.
+// newKeys gives the first segments of so many new titles, at 360p.
+func (c *Cluster) newKeys(count int) []media.Key {
+	c.t.Helper()
+	keys := c.NewTitles(count)
+	for i := range keys {
+		keys[i].Rendition = media.R360
+	}
+	return keys
+}
+
+// Save starts so many new titles at once, through the given nodes or all, and requires that none is refused. On real
+// processes that is a deadline, so a set-up uses Fill.
 func (c *Cluster) Save(count int, through ...*Node) Saved {
 	c.t.Helper()
 	if len(through) == 0 {
 		through = c.Nodes
 	}
-	saved, keys := Saved{}, c.NewTitles(count)
-	for i := range keys {
-		keys[i].Rendition = media.R360
-	}
+	saved, keys := Saved{}, c.newKeys(count)
 	for i, reply := range BeginAll(keys, through...) {
 		first := <-reply
 		saved[keys[i]] = first.Whole(c.t)
 		if first.Header.Get("X-Wick-Saved") == "no" { // its commit was late
 			require.Equal(c.t, "2", first.Header.Get("X-Wick-Copies"), "the copies of a start that is unsaved: %s", keys[i])
 		}
+	}
+	return saved
+}
+
+// Fill is Save with no deadline, for a set-up. Use it only before the fault or the step under test.
+func (c *Cluster) Fill(count int, through ...*Node) Saved {
+	c.t.Helper()
+	return c.FillWith(c.newKeys(count), through...)
+}
+
+// AsWatcher is the query of a player that has 20 s left to play. It makes no start, so wick lets it wait.
+const AsWatcher = "?CMCD=bl%3D20000"
+
+// FillWith is Fill for the given segments. It asks for them all at once, as watchers, and awaits their records.
+func (c *Cluster) FillWith(keys []media.Key, through ...*Node) Saved {
+	c.t.Helper()
+	if len(through) == 0 {
+		through = c.Nodes
+	}
+	var replies []<-chan Reply
+	for i, key := range keys {
+		replies = append(replies, through[i%len(through)].Begin(Path(key)+AsWatcher))
+	}
+	saved := Saved{}
+	for i, key := range keys {
+		saved[key] = (<-replies[i]).Whole(c.t)
+		Await(c.t, key.String()+" has its record", func() bool { return through[i%len(through)].Record(key).SHA256 == saved[key] })
 	}
 	return saved
 }

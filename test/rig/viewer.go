@@ -61,6 +61,7 @@ func Download(ctx context.Context, url string) Reply { return get(ctx, url, true
 func get(ctx context.Context, url string, keep bool) (r Reply) {
 	r.URL = url
 	defer func(began time.Time) { r.Took = time.Since(began) }(time.Now())
+	defer watchForHang(url)()
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
 	if err != nil {
 		r.Err = err

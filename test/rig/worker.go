@@ -12,7 +12,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/wick-cluster/wick/internal/operate/api"
 	"github.com/wick-cluster/wick/test/harness"
 )
 
@@ -51,6 +50,7 @@ func (c *Cluster) StartWorkerOf(program, token string, by *Node, flags ...string
 	c.t.Cleanup(func() {
 		_ = w.Kill() // it may have ended
 		_ = w.Wait()
+		checkForAlarms(c.t, "a worker", w.Log())
 		if c.t.Failed() {
 			c.t.Logf("a worker's log:\n%s", w.Log())
 		}
@@ -61,10 +61,7 @@ func (c *Cluster) StartWorkerOf(program, token string, by *Node, flags ...string
 // AwaitWorkers waits until a node's status counts so many workers.
 func (n *Node) AwaitWorkers(count int) {
 	n.cluster.t.Helper()
-	Await(n.cluster.t, fmt.Sprint("status counts ", count, " workers"), func() bool {
-		status := n.Status()
-		return status.NodesUp > 0 && status.Workers == count
-	})
+	Await(n.cluster.t, fmt.Sprint("status counts ", count, " workers"), func() bool { return n.Status().Workers == count })
 }
 
 // Log is all that the worker has written.
@@ -89,18 +86,4 @@ func (w *Worker) Send(s syscall.Signal) {
 	w.cluster.t.Helper()
 	w.cluster.Note("worker %s gets the signal %q", w.ID(), s)
 	require.NoError(w.cluster.t, w.Signal(s))
-}
-
-// SeesWorker gives what the coordinator says of a worker, or the zero value if it says nothing.
-func (n *Node) SeesWorker(w *Worker) api.Worker {
-	ctx, cancel := glance()
-	defer cancel()
-	workers, _ := n.API.Workers(ctx)
-	id := w.ID()
-	for _, listed := range workers {
-		if listed.ID == id {
-			return listed
-		}
-	}
-	return api.Worker{}
 }

@@ -72,7 +72,7 @@ func TestPrewarmLeavesRoomToLoseTheLargestHost(t *testing.T) {
 	rig.Kill(lost...)
 	c.Coordinator(rest...)
 	rig.Await(t, "their copies are made again", func() bool {
-		return rest[0].Sees(lost[0]).ID != "" && rest[0].Sees(lost[0]).Copies+rest[0].Sees(lost[1]).Copies == 0
+		return rest[0].Sees(lost[0]).Copies+rest[0].Sees(lost[1]).Copies == 0
 	})
 	for _, n := range rest {
 		c.Note("%s has %d MiB free", n, disks[n].Free()>>20)
