@@ -22,9 +22,8 @@ const (
 	// rest is drawn at random around that, or all their entries would come at once and hold up viewers'.
 	entryGap   = 25 * time.Millisecond
 	restFactor = 3
-	maxRest    = 30 * time.Second
 	firstGap   = 4 * entryGap // before any entry has shown what one takes
-	// turnMoves is the most that all nodes' entries hold in one such turn, so that even maxRest leaves the log room.
+	// turnMoves is the most that all nodes' entries hold in one such turn, so that even the longest rest leaves the log room.
 	turnMoves = 32 * batchSize
 	// pressedMoves is the most that all nodes commit in a second while slots are short. After a large loss the survivors
 	// have millions to make, each of which every node reads and writes, just when viewers' commits need them all.
@@ -46,6 +45,7 @@ func (p *clusterView) movesInEntry() int { return min(batchSize, turnMoves/max(1
 // commitMoves batches the round's moves until the channel closes.
 func (r *round) commitMoves(ctx context.Context) {
 	live := time.Duration(r.view.up.Len())
+	maxRest := r.cfg.SweepAfter / 2 // since a new copy whose record comes later is swept, and its move refused
 	for rest, open := live*firstGap, true; open; {
 		var batch []move
 		batch, open = r.gather(ctx, rand.N(min(2*rest, maxRest)+1))

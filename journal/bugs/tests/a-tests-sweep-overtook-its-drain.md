@@ -4,6 +4,12 @@
 
 **How it showed.** A drain had not ended after 20 s of simulated time. The node logged "bad copies" for move after move.
 
-**Cause.** The test. A node rests for a random time before it commits its moves, up to 1 s among five nodes. The test swept unrecorded copies after 0.2 s, so most moves found their new copies voided. A real node sweeps after a minute, and rests for 30 s at most.
+**Cause.** Two limits of repair had to agree, and nothing tied them. A node rests for a random time before it commits its moves, up to 1 s among five nodes and 30 s at most. A copy that has no record after `SweepAfter`, a minute, is swept, and its move is refused. The test sets that to 0.2 s, so 9 to 25 entries in each run found their new copies voided. Now and then one segment lost that draw for 20 s on end.
 
-**Fix.** None. In 8c784e16 the test swept after 2 s. That seed then passed 6,040 times, with no voided move, and the drain took 2 s at most. It was undone, since the test would then miss a bug in which a sweep races a move. So it can still fail, as [the manual](../../../docs/design/testing.md#tests-that-can-fail-by-chance) says.
+**Fix.** The longest rest is half of `SweepAfter`. For a real node that is 30 s, as before.
+
+**Tests.** The test keeps its seeds and limits, and also requires that no sweep overtakes a move. That failed 3 runs of 3 before the fix. `TestADrainEndsThoughSweepsOvertakeItsMoves` holds the entries back for up to 1 s during the first 5 s, and requires that the race happens.
+
+**What failed.** In 8c784e16 the test swept after 2 s. That was undone, since no test then had a sweep race a move.
+
+**Left.** A node that is short of room sweeps after 1 s, which a first rest among more than five nodes can outlast. Its move is then made again. No harm from that was seen.
