@@ -10,6 +10,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/wick-cluster/wick/internal/media"
+	"github.com/wick-cluster/wick/test/seeded"
 )
 
 func TestChangedSinceNamesOnlyWhatChanged(t *testing.T) {
@@ -42,7 +43,7 @@ func TestAReaderWhoIsTooFarBehindIsTold(t *testing.T) {
 }
 
 func TestAFollowerEndsWithTheCatalogueWhateverChangesMeanwhile(t *testing.T) {
-	rapid.Check(t, func(r *rapid.T) {
+	seeded.Check(t, func(r *rapid.T) {
 		f, follower, copied := fixture{OpenMemory(), t}, Follower{}, map[media.TitleID]*media.Title{}
 		step := func() bool {
 			news, err := follower.Next(f, 2)

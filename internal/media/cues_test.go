@@ -8,10 +8,11 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/wick-cluster/wick/internal/media"
+	"github.com/wick-cluster/wick/test/seeded"
 )
 
 func TestEachCueBeginsASegmentAndEveryFrameIsInOnePart(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
+	seeded.Check(t, func(t *rapid.T) {
 		plan := media.Plan{Timescale: 25, FrameTicks: 1, SegmentFrames: 100}
 		plan.PartFrames = rapid.SampledFrom([]uint32{50, 100}).Draw(t, "part")
 		plan.Frames = rapid.Uint32Range(300, 3000).Draw(t, "frames")

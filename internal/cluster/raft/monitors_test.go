@@ -11,10 +11,11 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
+	"github.com/wick-cluster/wick/test/seeded"
 )
 
 func TestMonitorsAreLiveNodesFromAllZonesAlike(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
+	seeded.Check(t, func(t *rapid.T) {
 		var members []member.Member
 		var absent member.Set
 		for id := range member.ID(rapid.IntRange(2, 40).Draw(t, "nodes")) {

@@ -7,6 +7,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/wick-cluster/wick/internal/measure/record"
+	"github.com/wick-cluster/wick/test/seeded"
 )
 
 // A machine has a clock that is wrong and drifts, and reads a node's true one with some round trip.
@@ -46,7 +47,7 @@ func TestTheTrueOrderDecidesWhetherALookupWasStale(t *testing.T) {
 		}
 		return machine{draw("ahead", -5*second, 5*second), draw("drift", -500, 500), draw("round trip", 1, 2000)}
 	})
-	rapid.Check(t, func(t *rapid.T) {
+	seeded.Check(t, func(t *rapid.T) {
 		later := record.Time(rapid.Int64Range(-100_000, 100_000).Draw(t, "later"))
 		broken, undecided := verdict(t, machines.Draw(t, "a"), machines.Draw(t, "b"), later, func(_, _ *record.Record) {})
 		if later < 0 {

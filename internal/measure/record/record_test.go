@@ -12,6 +12,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/wick-cluster/wick/internal/media"
+	"github.com/wick-cluster/wick/test/seeded"
 )
 
 var key = media.Key{Title: "t", Rendition: media.R720}
@@ -62,7 +63,7 @@ func TestReadRefusesBadFiles(t *testing.T) {
 }
 
 func TestSavedKeepsEveryMark(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
+	seeded.Check(t, func(t *rapid.T) {
 		marks, saved := rapid.StringMatching("[01]{0,40}").Draw(t, "marks"), Saved{}
 		saved.Set(key.Title, key.Rendition, marks)
 		for i, mark := range marks {

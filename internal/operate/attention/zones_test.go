@@ -9,10 +9,11 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/wick-cluster/wick/internal/operate/api"
+	"github.com/wick-cluster/wick/test/seeded"
 )
 
 func TestAClusterIsSaidToSurviveExactlyIfEveryZoneCanBeSpared(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
+	seeded.Check(t, func(t *rapid.T) {
 		rarely := func(what string) bool { return rapid.IntRange(0, 15).Draw(t, what) == 7 }
 		var c api.Cluster
 		for i := range rapid.IntRange(2, 12).Draw(t, "nodes") {

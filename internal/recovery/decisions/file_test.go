@@ -20,6 +20,7 @@ import (
 	"github.com/wick-cluster/wick/internal/ledger/merge"
 	"github.com/wick-cluster/wick/internal/media"
 	"github.com/wick-cluster/wick/internal/recovery/decisions/decisionstest"
+	"github.com/wick-cluster/wick/test/seeded"
 )
 
 func decide(t testing.TB, l *ledger.Ledger, cmd ledger.Command) {
@@ -335,7 +336,7 @@ func revokeSubjects(t testing.TB, l *ledger.Ledger, from, to int) {
 }
 
 func TestTheFileHasEveryRevokedSubjectWheneverItIsUpdated(t *testing.T) {
-	rapid.Check(t, func(draws *rapid.T) {
+	seeded.Check(t, func(draws *rapid.T) {
 		l, store := dated(t, 1), new(decisionstest.Store)
 		file := Open(store, 1)
 		for i := range 30 {

@@ -12,6 +12,7 @@ import (
 
 	"github.com/wick-cluster/wick/internal/media"
 	"github.com/wick-cluster/wick/internal/serve/stills"
+	"github.com/wick-cluster/wick/test/seeded"
 )
 
 // breaksIn gives the second of each ad break in a media playlist, and then that of its end.
@@ -49,7 +50,7 @@ func drawPlanWithBreaks(t *rapid.T) *media.Plan {
 }
 
 func TestEveryPlaylistHasTheSameAdBreaks(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
+	seeded.Check(t, func(t *rapid.T) {
 		plan, rung := drawPlanWithBreaks(t), media.Variant{Width: 640, Height: 360, Stitchable: true}
 		var want []float64
 		for _, frame := range append(slices.Clone(plan.Cues), plan.Frames) {

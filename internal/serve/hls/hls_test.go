@@ -17,6 +17,7 @@ import (
 	"github.com/wick-cluster/wick/internal/media"
 	"github.com/wick-cluster/wick/internal/serve/offer"
 	"github.com/wick-cluster/wick/internal/serve/offer/offertest"
+	"github.com/wick-cluster/wick/test/seeded"
 )
 
 // Caches keep playlists for a year, so these two texts must not change between releases.
@@ -124,7 +125,7 @@ func TestShortLaddersLeaveOutOnlyTheHigherVariants(t *testing.T) {
 
 func TestUsersTextStaysText(t *testing.T) {
 	piece := rapid.SampledFrom([]string{`"`, "”", `\`, ",", "\n", "\r", "\u2028", "{$", "x}", "#", "EXT-X-STREAM-INF:", `URI="http://a/"`, "é"})
-	rapid.Check(t, func(t *rapid.T) {
+	seeded.Check(t, func(t *rapid.T) {
 		track := func() media.Track {
 			return media.Track{Name: strings.Join(rapid.SliceOfN(piece, 0, 6).Draw(t, "name"), ""), Language: piece.Draw(t, "language")}
 		}
@@ -145,7 +146,7 @@ func TestSubtitlesPlaylistListsText(t *testing.T) {
 }
 
 func TestPlaylistListsExactlyThePlan(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
+	seeded.Check(t, func(t *rapid.T) {
 		rate := rapid.SampledFrom([][2]uint32{{24000, 1001}, {30000, 1001}, {90000, 3000}, {25, 1}, {90000, 3754}}).Draw(t, "rate")
 		plan := media.Plan{
 			Timescale: rate[0], FrameTicks: rate[1],

@@ -10,6 +10,7 @@ import (
 	"github.com/wick-cluster/wick/internal/media"
 	"github.com/wick-cluster/wick/internal/serve/offer"
 	"github.com/wick-cluster/wick/internal/serve/offer/offertest"
+	"github.com/wick-cluster/wick/test/seeded"
 )
 
 func TestEveryTrackHasANameOfItsOwnAndOneIsTheDefault(t *testing.T) {
@@ -21,7 +22,7 @@ func TestEveryTrackHasANameOfItsOwnAndOneIsTheDefault(t *testing.T) {
 			Default:  rapid.Bool().Draw(t, "default"),
 		}
 	})
-	rapid.Check(t, func(t *rapid.T) {
+	seeded.Check(t, func(t *rapid.T) {
 		o, err := offer.Of(&media.Title{Plan: *offertest.Film(rapid.SliceOfN(track, 1, 12).Draw(t, "sound"), nil)}, offertest.Encoder{}, 0)
 		require.NoError(t, err)
 		names, defaults := map[string]bool{}, 0

@@ -16,6 +16,7 @@ import (
 	"github.com/wick-cluster/wick/internal/dispatch/wire"
 	"github.com/wick-cluster/wick/internal/media"
 	"github.com/wick-cluster/wick/internal/serve/offer/offertest"
+	"github.com/wick-cluster/wick/test/seeded"
 )
 
 // variantLine is what a multivariant playlist says of one variant.
@@ -59,7 +60,7 @@ func drawFilm(t *rapid.T) media.Plan {
 
 // A player that knows no pathways takes any line at its word. One that does keeps its place in the list at a change.
 func TestEveryVariantIsTrueOfWhatItServes(t *testing.T) {
-	rapid.Check(t, func(drawn *rapid.T) {
+	seeded.Check(t, func(drawn *rapid.T) {
 		w := newWorldWithTickets(t)
 		plan := drawFilm(drawn)
 		w.titles["film"].Plan, w.rungsCut = plan, rapid.IntRange(0, 3).Draw(drawn, "tiers cut")

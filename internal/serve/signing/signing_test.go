@@ -11,6 +11,7 @@ import (
 
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/serve/hls"
+	"github.com/wick-cluster/wick/test/seeded"
 )
 
 var noon = time.Date(2030, 1, 1, 12, 0, 0, 0, time.UTC)
@@ -121,7 +122,7 @@ func TestRevocationSurvivesARotationAtTheSameTime(t *testing.T) {
 }
 
 func TestRevokedKeyStaysRevokedWhateverTheClocks(t *testing.T) {
-	rapid.Check(t, func(rt *rapid.T) {
+	seeded.Check(t, func(rt *rapid.T) {
 		c := newCluster(t)
 		clock := rapid.Custom(func(rt *rapid.T) time.Time {
 			return noon.Add(time.Duration(rapid.IntRange(-72, 72).Draw(rt, "skew")) * time.Hour)

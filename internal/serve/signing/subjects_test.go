@@ -12,6 +12,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/wick-cluster/wick/internal/ledger"
+	"github.com/wick-cluster/wick/test/seeded"
 )
 
 func (c cluster) signFor(subject Subject, now time.Time) string {
@@ -26,7 +27,7 @@ func (c cluster) verifier() Verifier {
 
 // Each step runs on another node, whose clock differs from the others' by up to clockSlack.
 func TestARevocationEndsExactlyTheSubjectsEarlierURLs(t *testing.T) {
-	rapid.Check(t, func(draws *rapid.T) {
+	seeded.Check(t, func(draws *rapid.T) {
 		c, now := newCluster(t), noon
 		revoked := map[string]bool{}
 		urls := map[Subject][]string{}
@@ -80,7 +81,7 @@ func FuzzTermsHaveOneSpelling(f *testing.F) {
 }
 
 func TestAnEdgeGetsTheLatestCutoffsAndAVerifierKeepsThoseOfItsMoment(t *testing.T) {
-	rapid.Check(t, func(draws *rapid.T) {
+	seeded.Check(t, func(draws *rapid.T) {
 		c, want := newCluster(t), map[SubjectID]int64{}
 		var checks []func()
 		for range 30 {

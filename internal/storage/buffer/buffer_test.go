@@ -6,10 +6,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
+
+	"github.com/wick-cluster/wick/test/seeded"
 )
 
 func TestHeldBytesNeverChange(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
+	seeded.Check(t, func(t *rapid.T) {
 		type holding struct {
 			*Buffer
 			want []byte

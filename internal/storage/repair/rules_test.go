@@ -9,10 +9,11 @@ import (
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/media"
+	"github.com/wick-cluster/wick/test/seeded"
 )
 
 func TestOneLiveNodeCountsEachShortSegment(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
+	seeded.Check(t, func(t *rapid.T) {
 		const nodes = 6
 		var view clusterView
 		for id := member.ID(1); id <= nodes; id++ {

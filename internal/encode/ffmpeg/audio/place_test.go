@@ -11,6 +11,7 @@ import (
 
 	"github.com/wick-cluster/wick/internal/encode/ffmpeg/recipe"
 	"github.com/wick-cluster/wick/internal/media"
+	"github.com/wick-cluster/wick/test/seeded"
 )
 
 // stream is frames whose samples count from 1, with times rounded to milliseconds as in Matroska.
@@ -45,7 +46,7 @@ func findGrid(frames []frame, rate int64) (grid, phase int64) {
 }
 
 func TestEverySeekPlacesSamplesAlike(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
+	seeded.Check(t, func(t *rapid.T) {
 		rate := rapid.SampledFrom([]int64{22_050, 44_100, 48_000, 96_000}).Draw(t, "rate")
 		size := rapid.SampledFrom([]int64{512, 960, 1024, 1152, 1536, 4608}).Draw(t, "frame size")
 		start := rapid.Int64Range(-rate, 3600*rate).Draw(t, "start")

@@ -12,10 +12,11 @@ import (
 	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/cluster/peer/peertest"
 	"github.com/wick-cluster/wick/internal/media"
+	"github.com/wick-cluster/wick/test/seeded"
 )
 
 func TestPercentilesAreNeverLowNorMuchTooHigh(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
+	seeded.Check(t, func(t *rapid.T) {
 		millis := rapid.SliceOfN(rapid.IntRange(1, 30_000), 1, 300).Draw(t, "waits")
 		var h histogram
 		for _, ms := range millis {
