@@ -33,8 +33,8 @@ const (
 	leasedHeader = "X-Wick-Leased"
 	// onlySavedHeader marks a request that came through the front's cache, where none may wait.
 	onlySavedHeader = "X-Wick-Only-Saved"
-	// cacheTrustsFor is how long that cache may serve a title after a node has allowed it: under 2 s by the
-	// proxy_cache_valid of deploy/nginx.conf, the 100 ms that it waits for the answer, and some slack.
+	// cacheTrustsFor is how long that cache may serve a title after a node has allowed it: the period of
+	// deploy/haproxy.cfg, which is a second, the 700 ms that a reply may take to leave the cache, and some slack.
 	cacheTrustsFor = 2250 * time.Millisecond
 
 	handBackAfter = 200 * time.Millisecond
