@@ -191,26 +191,26 @@ paths:
       operationId: unprotectTitles
       tags: [Many titles at once]
       summary: Serves protected titles in clear again
-      description: It needs `Wick-Place`. It takes the admin token, or one with the role `titles`.
+      description: Their encrypted URLs stop working. It needs `Wick-Place`. It takes the admin token, or one with the role `titles`. It answers once the change holds on every node, so allow it a minute.
       parameters:
         - {$ref: '#/components/parameters/place'}
         - {$ref: '#/components/parameters/idempotencyKey'}
       requestBody: {required: true, content: {application/json: {schema: {$ref: '#/components/schemas/IDs'}}}}
       responses:
-        "200": {description: OK, content: {application/json: {schema: {$ref: '#/components/schemas/IDs'}}}}
+        "200": {description: OK, content: {application/json: {schema: {allOf: [{$ref: '#/components/schemas/IDs'}, {$ref: '#/components/schemas/Unconfirmed'}]}}}}
         default: {$ref: '#/components/responses/Refusal'}
   /api/v1/catalog/promote:
     post:
       operationId: promoteTitles
       tags: [Many titles at once]
-      summary: Gives new viewers the staged revisions of up to 500 titles
-      description: It needs `Wick-Place`. It takes the admin token, or one with the role `titles`.
+      summary: Gives new viewers the staged revisions of up to 500 titles, and deletes those that were staged before
+      description: It needs `Wick-Place`. It takes the admin token, or one with the role `titles`. It answers once the change holds on every node, so allow it a minute.
       parameters:
         - {$ref: '#/components/parameters/place'}
         - {$ref: '#/components/parameters/idempotencyKey'}
       requestBody: {required: true, content: {application/json: {schema: {$ref: '#/components/schemas/IDs'}}}}
       responses:
-        "200": {description: OK, content: {application/json: {schema: {$ref: '#/components/schemas/IDs'}}}}
+        "200": {description: OK, content: {application/json: {schema: {allOf: [{$ref: '#/components/schemas/IDs'}, {$ref: '#/components/schemas/Unconfirmed'}]}}}}
         default: {$ref: '#/components/responses/Refusal'}
   /api/v1/catalog/discard:
     post:
@@ -331,14 +331,14 @@ paths:
       operationId: removeTrack
       tags: [Tracks and ladders]
       summary: Takes a track out of a title, as a new revision
-      description: It needs `Wick-Place`. The track's bytes go with the last revision that lists it. It takes the admin token, or one with the role `titles`.
+      description: It needs `Wick-Place`. The track's bytes go with the last revision that lists it. It takes the admin token, or one with the role `titles`. It answers once the change holds on every node, so allow it a minute.
       parameters:
         - {name: id, in: path, required: true, schema: {type: string}}
         - {name: track, in: path, required: true, schema: {type: string}}
         - {$ref: '#/components/parameters/place'}
         - {$ref: '#/components/parameters/idempotencyKey'}
       responses:
-        "200": {description: OK, content: {application/json: {schema: {$ref: '#/components/schemas/TrackResult'}}}}
+        "200": {description: OK, content: {application/json: {schema: {allOf: [{$ref: '#/components/schemas/TrackResult'}, {$ref: '#/components/schemas/Unconfirmed'}]}}}}
         default: {$ref: '#/components/responses/Refusal'}
   /api/v1/profiles:
     get:

@@ -41,7 +41,10 @@ as long for a node that is cut off or has just died. The default is 30s. Shorten
 }
 
 // takedowns are the commands that can wait for a node's read lease to run out.
-var takedowns = []string{"catalog withdraw", "catalog delete", "keys rotate", "token rotate", "token revoke", "ledger restore", "config set", "config unset", "lease"}
+var takedowns = []string{
+	"catalog withdraw", "catalog delete", "catalog protect", "catalog unprotect", "catalog promote", "catalog discard", "catalog track remove",
+	"subject revoke", "keys rotate", "token rotate", "token revoke", "ledger restore", "config set", "config unset", "lease",
+}
 
 // explainSlowTakedowns has each of them say why, if it takes long.
 func explainSlowTakedowns(root *cobra.Command) {

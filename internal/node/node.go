@@ -339,7 +339,10 @@ func (n *node) startWork() {
 	})
 	n.welcomeWorkers(renewer.Flawed)
 	n.demand.MakeLocally = n.worker.MakeLocally
-	n.roster = roster.New(roster.Config{AwaitsRestore: n.awaitsRestore, Net: n.net, Consensus: n.consensus, Commit: n.commit, Ledger: n.ledger, View: n.demand.View, Emptied: n.repairer.Emptied})
+	n.roster = roster.New(roster.Config{
+		AwaitsRestore: n.awaitsRestore, Net: n.net, Consensus: n.consensus, Commit: n.commit, Ledger: n.ledger, View: n.demand.View, Emptied: n.repairer.Emptied,
+		RotateKeys: func() ([]ledger.Setting, error) { return admin.KeyRotation(n.ledger, n.Cluster) },
+	})
 	n.spawn(
 		n.warmEncoders, n.keepBootNoted, n.watchForTwin, n.watchForStandstill, n.awaitRoom,
 		n.keepVersionUp, n.keepErasing, n.commit.FinishStaged,

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/ledger"
@@ -30,6 +31,8 @@ type caller struct {
 
 	answer   http.Header
 	caughtUp sync.Once
+	// hasDeleted says that one of its import's commands deleted a revision.
+	hasDeleted atomic.Bool
 }
 
 type callerKey struct{}

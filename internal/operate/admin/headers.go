@@ -10,9 +10,10 @@ import (
 )
 
 // checkHeaders refuses a change with a header that is meant for the API, and that its route does not read. If it were
-// passed over, a caller could take a title for protected that plays in clear. Reads and takedowns put nothing on air.
+// passed over, a caller could take a title for protected that plays in clear. Reads and most takedowns put nothing on air.
 func checkHeaders(r *http.Request, operation *api.Operation) error {
-	if !operation.Decides || operation.TakesDown {
+	onlyTakesDown := operation.TakesDown && !operation.PutsOnAir
+	if !operation.Decides || onlyTakesDown {
 		return nil
 	}
 	known := append(clusterfile.RequestHeaders(), api.PlaceHeader)

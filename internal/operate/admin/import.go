@@ -221,7 +221,7 @@ func (h *importHandler) runImport(ctx context.Context, im *importer.Import, prog
 	if im.DryRun {
 		return result, err
 	}
-	if err == nil && mayTakeDown(im, result) {
+	if endsAccess := mayTakeDown(im, result) || callerOf(ctx).hasDeleted.Load(); err == nil && endsAccess {
 		err = h.takedowns.awaitTakedown(ctx)
 	}
 	if went := result.Added + result.Updated + result.Replaced; err != nil && went > 0 {

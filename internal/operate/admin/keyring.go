@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/wick-cluster/wick/internal/ledger"
+	"github.com/wick-cluster/wick/internal/operate/api"
 	"github.com/wick-cluster/wick/internal/operate/clusterfile"
 	"github.com/wick-cluster/wick/internal/serve/signing"
 	"github.com/wick-cluster/wick/internal/sleep"
@@ -78,6 +79,15 @@ func (h *signingHandler) addKeyRotation(cmd *ledger.Command, grace time.Duration
 	}
 	cmd.Settings = append(cmd.Settings, ring.Rotate(time.Now(), grace)...)
 	return nil
+}
+
+// KeyRotation gives the settings that bring in a new signing key, with the usual grace for the present ones.
+func KeyRotation(l *ledger.Ledger, file *clusterfile.File) ([]ledger.Setting, error) {
+	ring, err := signing.NewKeyring(l.Settings(signing.SettingPrefix), file.SharedDerive())
+	if err != nil {
+		return nil, err
+	}
+	return ring.Rotate(time.Now(), api.DefaultKeyGrace), nil
 }
 
 // OldSecrets are those of a shared file whose signing keys may still be in their grace.

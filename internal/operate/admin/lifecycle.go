@@ -26,7 +26,6 @@ type Roster interface {
 // nodeHandler adds, drains, removes and restarts nodes.
 type nodeHandler struct {
 	*decider
-	signer *signingHandler
 }
 
 func (h *nodeHandler) addNode(r *http.Request, req api.Member) (api.Member, error) {
@@ -56,14 +55,10 @@ func (h *nodeHandler) changeNode(change func(r Roster, ctx context.Context, id m
 	}
 }
 
-// removeNode rotates the signing keys after a forced removal, since the node's ledger has them and is out of the operator's reach.
 func (h *nodeHandler) removeNode(r *http.Request) (api.None, error) {
 	reply, err := h.changeNode(func(nodes Roster, ctx context.Context, id member.ID) error {
 		return nodes.Remove(ctx, id, forcesRemoval(r))
 	})(r)
-	if err == nil && forcesRemoval(r) {
-		_, err = h.submit(r.Context(), func(cmd *ledger.Command) error { return h.signer.addKeyRotation(cmd, api.DefaultKeyGrace) })
-	}
 	if err == nil {
 		if err := h.merger.WriteDisks(r.Context()); err != nil { // this node may be the one that has just left
 			h.Log.Warn("a removal is in the ledger, but not known to be on enough disks", "error", err)

@@ -88,25 +88,6 @@ type removesAnybody struct{ Roster }
 
 func (removesAnybody) Remove(context.Context, member.ID, bool) error { return nil }
 
-func TestOnlyAForcedRemovalRotatesTheSigningKeys(t *testing.T) {
-	f := newFollower(t)
-	f.handler.Roster = removesAnybody{}
-	keys := func() []api.Key {
-		listed, err := f.client.Keys(t.Context(), false)
-		require.NoError(t, err)
-		return listed.Keys
-	}
-	before := keys()
-	require.NoError(t, f.client.RemoveNode(t.Context(), "n3", false))
-	require.Equal(t, before, keys())
-
-	require.NoError(t, f.client.RemoveNode(t.Context(), "n1", true))
-	after := keys()
-	require.Len(t, after, 2)
-	require.Equal(t, before[0].ID, after[1].ID)
-	require.WithinDuration(t, time.Now().Add(api.DefaultKeyGrace), after[1].Retires, time.Hour)
-}
-
 func TestAURLOfAnOldSecretKeepsItsGraceWhenTheSharedFileEnds(t *testing.T) {
 	f := newFollower(t)
 	old, now := peer.NewSecret(), time.Now()

@@ -51,6 +51,9 @@ func newHandlers(d *decider) (h handlers) {
 		NeedPlace: d.needPlace, KeysFor: keys.keysFor, HasKeys: keys.hasKeys,
 		Current: func(ctx context.Context) error { return forImporter(d.mayImport(ctx)) },
 		Commit: func(ctx context.Context, cmd ledger.Command) (*ledger.Result, error) {
+			if len(cmd.Delete) > 0 {
+				callerOf(ctx).hasDeleted.Store(true)
+			}
 			result, err := d.commit(ctx, cmd)
 			return result, forImporter(err)
 		},
@@ -64,7 +67,7 @@ func newHandlers(d *decider) (h handlers) {
 	h.secrets = &secretHandler{decider: d, files: machines, signer: h.signer, tokens: h.tokens, takedowns: h.takedowns}
 	h.webhooks = &webhookHandler{decider: d}
 	h.monitor = &statusHandler{view: d.view, machines: machines, leftovers: h.leftovers, files: files}
-	h.members = &nodeHandler{decider: d, signer: h.signer}
+	h.members = &nodeHandler{decider: d}
 	h.leases = &leaseHandler{decider: d, takedowns: h.takedowns}
 	h.settings = &settingHandler{decider: d}
 	h.backups = &backupHandler{decider: d, takedowns: h.takedowns, restoring: make(chan struct{}, 1)}

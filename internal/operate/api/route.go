@@ -35,6 +35,8 @@ type Options struct {
 	Decides bool
 	// TakesDown routes answer only once their change holds on every node.
 	TakesDown bool
+	// PutsOnAir marks those of them that may also give viewers something new.
+	PutsOnAir bool
 	// WhileUpgrading lets a change in before the cluster's version has risen.
 	WhileUpgrading bool
 	// Statuses are those with which it succeeds, unless that is only 200.

@@ -53,10 +53,11 @@ var (
 	// ProtectTitles serves titles only encrypted. Every other URL of theirs stops working. A key server that fails
 	// gives 424, and nothing is changed. To replace a title's keys needs `Wick-Place`.
 	ProtectTitles = route[ProtectRequest, Protected]("protectTitles", "POST /catalog/protect", takesTitlesDown)
-	// UnprotectTitles serves protected titles in clear again. It needs `Wick-Place`.
-	UnprotectTitles = route[IDs, IDs]("unprotectTitles", "POST /catalog/unprotect", changesTitles)
-	// PromoteTitles gives new viewers the staged revisions of up to 500 titles. It needs `Wick-Place`.
-	PromoteTitles = route[IDs, IDs]("promoteTitles", "POST /catalog/promote", changesTitles)
+	// UnprotectTitles serves protected titles in clear again. Their encrypted URLs stop working. It needs `Wick-Place`.
+	UnprotectTitles = route[IDs, IDs]("unprotectTitles", "POST /catalog/unprotect", swapsWhatPlays)
+	// PromoteTitles gives new viewers the staged revisions of up to 500 titles, and deletes those that
+	// were staged before. It needs `Wick-Place`.
+	PromoteTitles = route[IDs, IDs]("promoteTitles", "POST /catalog/promote", swapsWhatPlays)
 	// DiscardStaged deletes the staged revisions of up to 500 titles. It needs `Wick-Place`.
 	DiscardStaged = route[IDs, IDs]("discardStaged", "POST /catalog/discard", takesTitlesDown)
 	// DeleteTitles deletes titles, or revisions that have been replaced, for good. It needs `Wick-Place`.
@@ -88,7 +89,7 @@ var (
 	SetTrack = route[TrackLabels, TrackResult]("setTrack", "PATCH /titles/{id}/tracks/{track}", changesTitles)
 	// RemoveTrack takes a track out of a title, as a new revision. It needs `Wick-Place`. The track's bytes go
 	// with the last revision that lists it.
-	RemoveTrack = route[None, TrackResult]("removeTrack", "DELETE /titles/{id}/tracks/{track}", changesTitles)
+	RemoveTrack = route[None, TrackResult]("removeTrack", "DELETE /titles/{id}/tracks/{track}", swapsWhatPlays)
 	// ListProfiles lists the named ladders.
 	ListProfiles = route[None, Profiles]("listProfiles", "GET /profiles", Options{Role: RoleTitles})
 	// SetProfile defines a ladder. It changes no title until that is imported again.
@@ -260,6 +261,7 @@ var (
 var (
 	changesTitles   = Options{Role: RoleTitles, Decides: true}
 	takesTitlesDown = Options{Role: RoleTitles, Decides: true, TakesDown: true}
+	swapsWhatPlays  = Options{Role: RoleTitles, Decides: true, TakesDown: true, PutsOnAir: true}
 	revokes         = Options{Decides: true, TakesDown: true, WhileUpgrading: true} // a revocation can't wait
 
 	one   = []string{"1"}

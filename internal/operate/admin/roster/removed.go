@@ -22,6 +22,10 @@ import (
 // A mark keeps its node unready, so none may stay when the coordinator that set it has been deposed. The next one
 // removes the node if it has no copy and can be spared. Otherwise it takes the mark back, once the node is up.
 
+// forcedPrefix and a node's id come with the mark of a forced removal, and go with the revocation. So whichever
+// coordinator revokes the node also rotates the signing keys, and a repeat does not.
+const forcedPrefix = "removed-by-force/"
+
 const (
 	reconcileEvery = time.Second
 	// abandonAfter gives a new coordinator the time to learn which nodes are up, and the command to ask again.
@@ -83,7 +87,8 @@ func (s state) awaitsRevocation(id member.ID) bool {
 // mayFinishRemoval reports whether a node that is marked or revoked has a step left that needs no operator.
 func (s state) mayFinishRemoval(id member.ID, copies uint64) bool {
 	if !s.has(id) {
-		return slices.Contains(s.removed, id) && s.awaitsRevocation(id)
+		isUnfinished := s.awaitsRevocation(id) || slices.Contains(s.forced, id)
+		return slices.Contains(s.removed, id) && isUnfinished
 	}
 	return slices.Contains(s.removed, id) && s.mayRemove(id, copies, slices.Contains(s.revoked, id)) == ""
 }

@@ -55,6 +55,8 @@ type Config struct {
 	Emptied   func() bool // reports whether this node's folder has no byte of a copy
 	// AwaitsRestore reports whether the cluster is in recovery mode.
 	AwaitsRestore func() bool
+	// RotateKeys gives the settings that bring in a new signing key.
+	RotateKeys func() ([]ledger.Setting, error)
 }
 
 // Roster changes who the members are. Every change is safe to repeat.
@@ -103,6 +105,8 @@ type change struct {
 type outcome struct {
 	Member  member.Member `cbor:"1,keyasint"`
 	Refusal Refusal       `cbor:"2,keyasint,omitempty"`
+	// RotatesKeys is unset from a coordinator of version 9, which leaves that part of a forced removal to the asker.
+	RotatesKeys bool `cbor:"3,keyasint,omitempty"`
 }
 
 // New returns a roster, and decides other nodes' changes whenever this one leads.
@@ -118,7 +122,8 @@ func New(cfg Config) *Roster {
 
 // Add makes m a member under the next free id, and returns it with that id.
 func (r *Roster) Add(ctx context.Context, m member.Member) (member.Member, error) {
-	return r.ask(ctx, change{Action: add, Member: m})
+	out, err := r.ask(ctx, change{Action: add, Member: m})
+	return out.Member, err
 }
 
 // Drain has a node's copies moved to others, and keeps new work from it.
@@ -128,12 +133,20 @@ func (r *Roster) Drain(ctx context.Context, id member.ID) error { return r.askOf
 func (r *Roster) Undrain(ctx context.Context, id member.ID) error { return r.askOf(ctx, undrain, id) }
 
 // Remove ends the membership of a node that holds no copy. With force, a node that is down goes
-// whatever it holds, and repair replaces its copies afterwards.
+// whatever it holds, and repair replaces its copies afterwards. The signing keys, which its folder has, are then rotated.
 func (r *Roster) Remove(ctx context.Context, id member.ID, force bool) error {
-	if force {
-		return r.askOf(ctx, forceRemove, id)
+	if !force {
+		return r.askOf(ctx, remove, id)
 	}
-	return r.askOf(ctx, remove, id)
+	out, err := r.ask(ctx, change{Action: forceRemove, Member: member.Member{ID: id}})
+	if err != nil || out.RotatesKeys {
+		return err
+	}
+	rotation, err := r.RotateKeys()
+	if err != nil {
+		return err
+	}
+	return r.set(ctx, rotation...)
 }
 
 func (r *Roster) askOf(ctx context.Context, a action, id member.ID) error {
@@ -148,7 +161,7 @@ func AskedAt(ctx context.Context, at member.LogIndex) context.Context {
 	return context.WithValue(ctx, askedKey{}, at)
 }
 
-func (r *Roster) ask(ctx context.Context, c change) (member.Member, error) {
+func (r *Roster) ask(ctx context.Context, c change) (outcome, error) {
 	asked, _ := ctx.Value(askedKey{}).(member.LogIndex)
 	c.Since = cmp.Or(asked, r.Ledger.Applied())
 	var out outcome
@@ -162,7 +175,7 @@ func (r *Roster) ask(ctx context.Context, c change) (member.Member, error) {
 	if err == nil && out.Refusal != "" {
 		err = out.Refusal
 	}
-	return out.Member, err
+	return out, err
 }
 
 // decide runs on the leader. An error means that the change should be asked for again.
@@ -187,7 +200,7 @@ func (r *Roster) decide(ctx context.Context, c change) (outcome, error) {
 	case add:
 		m, refusal := s.admit(c.Member)
 		if refusal != "" {
-			return outcome{m, refusal}, nil
+			return outcome{Member: m, Refusal: refusal}, nil
 		}
 		if slices.Contains(s.members, m) {
 			return outcome{Member: m}, r.keep(ctx, m.ID)
@@ -211,7 +224,7 @@ func (r *Roster) decide(ctx context.Context, c change) (outcome, error) {
 			return outcome{Refusal: unknown(id)}, nil
 		}
 		// A removal that was cut short has left its mark.
-		return verdict(r.mark(ctx, c, false, ledger.RemovedPrefix, ledger.DrainPrefix))
+		return verdict(r.mark(ctx, c, false, ledger.RemovedPrefix, forcedPrefix, ledger.DrainPrefix))
 	case remove, forceRemove:
 		if refusal := s.mayRemove(id, r.Ledger.Held(id), c.Action == forceRemove); refusal != "" {
 			if s.has(id) && slices.Contains(s.removed, id) { // by an attempt that was cut short
@@ -219,7 +232,9 @@ func (r *Roster) decide(ctx context.Context, c change) (outcome, error) {
 			}
 			return outcome{Refusal: refusal}, nil
 		}
-		return verdict(r.remove(ctx, c, s))
+		out, err := verdict(r.remove(ctx, c, s))
+		out.RotatesKeys = true
+		return out, err
 	case finishRemoval:
 		if !s.mayFinishRemoval(id, r.Ledger.Held(id)) {
 			return outcome{}, nil
@@ -271,7 +286,7 @@ func (r *Roster) state(view wire.View) state {
 	return state{
 		members: r.Consensus.Members(), up: view.Up, joining: r.Consensus.Joining(), stopping: r.stopping(),
 		draining: nodesUnder(r.Ledger, ledger.DrainPrefix), unrecorded: unrecorded, bequeathing: bequeathing,
-		removed: Removed(r.Ledger), revoked: Revoked(r.Ledger),
+		removed: Removed(r.Ledger), revoked: Revoked(r.Ledger), forced: nodesUnder(r.Ledger, forcedPrefix),
 	}
 }
 
@@ -314,7 +329,11 @@ func (r *Roster) remove(ctx context.Context, c change, s state) error {
 	spent := []ledger.Setting{ledger.Switch(ledger.DrainPrefix+id.String(), false), ledger.Switch(stoppingPrefix+id.String(), false)}
 	if i := slices.IndexFunc(s.members, func(m member.Member) bool { return m.ID == id }); i >= 0 {
 		mark := ledger.Setting{Name: ledger.RemovedPrefix + id.String(), Value: []byte(s.members[i].PeerAddr + " " + s.members[i].URL)}
-		if err := r.commitInOrder(ctx, ledger.Command{Since: c.Since, Settings: []ledger.Setting{mark}}); err != nil {
+		marking := ledger.Command{Since: c.Since, Settings: []ledger.Setting{mark}}
+		if c.Action != finishRemoval && !slices.Contains(s.revoked, id) { // a restore only repeats an earlier removal
+			marking.Settings = append(marking.Settings, ledger.Switch(forcedPrefix+id.String(), c.Action == forceRemove))
+		}
+		if err := r.commitInOrder(ctx, marking); err != nil {
 			return err
 		}
 		if s.up.Has(id) {
@@ -331,7 +350,22 @@ func (r *Roster) remove(ctx context.Context, c change, s state) error {
 			return err
 		}
 	}
-	return r.set(ctx, append(spent, r.Ledger.RevokeNode(id)...)...)
+	return r.revoke(ctx, id, spent)
+}
+
+// revoke is the last step of a removal. If that was forced, the same command rotates the signing keys.
+func (r *Roster) revoke(ctx context.Context, id member.ID, spent []ledger.Setting) error {
+	cmd, forced := ledger.Command{Settings: append(spent, r.Ledger.RevokeNode(id)...)}, forcedPrefix+id.String()
+	if _, isForced := r.Ledger.Setting(forced); isForced {
+		rotation, err := r.RotateKeys()
+		if err != nil {
+			return err
+		}
+		cmd.If = []ledger.Setting{ledger.Switch(forced, true)} // or another coordinator has done all of this
+		cmd.Settings = slices.Concat(cmd.Settings, rotation, []ledger.Setting{ledger.Switch(forced, false)})
+	}
+	_, err := r.Commit.Commit(ctx, cmd)
+	return err
 }
 
 // mark turns switches of the change's node on or off, unless they have been decided otherwise since it was asked for.

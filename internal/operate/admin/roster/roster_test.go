@@ -2,6 +2,7 @@ package roster
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"slices"
 	"testing"
@@ -68,7 +69,43 @@ func leadingRoster(peers *peertest.Cluster, l *leading) *Roster {
 		Net: peers.Net(1), Consensus: l, Commit: commit.New(l, peers.Net(1), l.ledger), Ledger: l.ledger,
 		View:          func() wire.View { return wire.View{Coordinator: 1, Up: member.Set{0b1110}} },
 		AwaitsRestore: func() bool { return false },
+		RotateKeys: func() ([]ledger.Setting, error) {
+			return []ledger.Setting{ledger.Switch(ledger.SigningPrefix+rand.Text(), true)}, nil
+		},
 	})
+}
+
+func TestAForcedRemovalRotatesTheKeysOnceWhereverItIsCutShort(t *testing.T) {
+	for name, finish := range map[string]func(*Roster){
+		"by the next coordinator": func(r *Roster) { r.reconcile(t.Context(), nil) },
+		"by a repeat":             func(r *Roster) { require.NoError(t, r.Remove(t.Context(), 4, true)) },
+	} {
+		for _, hasLeft := range []bool{false, true} {
+			r, l := newRoster(t, func() {})
+			r.Consensus = deposed{l, hasLeft}
+			_, err := r.decide(t.Context(), change{Action: forceRemove, Member: member.Member{ID: 4}})
+			require.Error(t, err)
+			r.Consensus = l
+			for range 2 {
+				finish(r)
+				require.Equal(t, []member.ID{4}, Revoked(l.ledger), name)
+				require.Len(t, l.ledger.Settings(ledger.SigningPrefix), 1, name)
+			}
+		}
+	}
+}
+
+// deposed loses its office in the middle of a removal, which may have been committed.
+type deposed struct {
+	*leading
+	commits bool
+}
+
+func (d deposed) RemoveMember(ctx context.Context, id member.ID) error {
+	if d.commits {
+		_ = d.leading.RemoveMember(ctx, id)
+	}
+	return errors.New("deposed")
 }
 
 func TestARemovalThatHasMarkedItsNodeOutlivesItsCaller(t *testing.T) {

@@ -15,6 +15,7 @@ type state struct {
 	joining, stopping []member.ID // have no vote yet; have leave to stop
 	draining, removed []member.ID
 	revoked           []member.ID          // are among the removed too
+	forced            []member.ID          // have a forced removal that has yet to rotate the signing keys
 	unrecorded        map[member.ID]string // have copies with no record, of these titles among others
 	bequeathing       []member.ID          // are those of them whose drain moves such copies
 }
