@@ -57,13 +57,13 @@ func listJobs(packages []*goPackage, names *regexp.Regexp, table reservations) (
 	return jobs, nil
 }
 
-// timing is how much a job suffers from a busy host.
+// timing is how much a job suffers from a busy host. The kinds start in this order.
 type timing int
 
 const (
-	untimed timing = iota // a unit test, or a cluster on simulated time, which needs only one core
-	timed                 // real processes, with real deadlines
+	timed   timing = iota // real processes, with real deadlines
 	tight                 // such a job that needs many cores for its bursts of work
+	untimed               // a unit test, or a cluster on simulated time, which needs only one core
 )
 
 func (j job) timing() timing {

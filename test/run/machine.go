@@ -33,6 +33,7 @@ type machine struct {
 	cores    []int
 	isolates bool // it may make network namespaces
 	pauses   *pauseWatch
+	thefts   *theftWatch
 }
 
 func inspectMachine() (*machine, error) {
@@ -40,7 +41,7 @@ func inspectMachine() (*machine, error) {
 	if err := unix.SchedGetaffinity(0, &allowed); err != nil {
 		return nil, fmt.Errorf("list the cores: %w", err)
 	}
-	m := &machine{isolates: onOwnThread(enterOwnNetwork) == nil, pauses: watchPauses()}
+	m := &machine{isolates: onOwnThread(enterOwnNetwork) == nil, pauses: watchPauses(), thefts: watchThefts()}
 	// A container's CPU quota lowers GOMAXPROCS, but leaves every core in the set.
 	usable := min(allowed.Count(), runtime.GOMAXPROCS(0))
 	for core := 0; len(m.cores) < usable; core++ {

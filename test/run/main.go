@@ -35,7 +35,7 @@ var (
 	compile = flag.Bool("build", false, "only build the tests")
 	keep    = flag.String("folder", "", "build in this existing folder, by its absolute path, and keep it for the next run of the same code")
 	steal   = flag.Float64("steal", 0, "withhold this share of each core from the jobs, as a busy host does; needs root")
-	within  = flag.Duration("within", 55*time.Minute, "let a run take up to so long, to spare its tests a busy host")
+	wait    = flag.Duration("wait", 0, "start jobs with deadlines only on a calm host, and wait for that for up to so long in all")
 	record  = flag.Bool("record", false, "write the times of the jobs that passed to reservations.txt")
 )
 
@@ -118,14 +118,14 @@ func run(patterns []string) error {
 			return err
 		}
 	}
-	held := schedule(ctx, runnable, host.cores, began.Add(*within), host.watchTheft(), func(j job, cores []int) {
+	held := schedule(ctx, runnable, host.cores, *wait, host.watchTheft(), func(j job, cores []int) {
 		summary.add(host.execute(ctx, j, cores, programs.Folder(folder)))
 	})
 	if ctx.Err() != nil {
 		return errors.New("interrupted")
 	}
 	if held > 0 {
-		fmt.Printf("Jobs waited %v for a host that withheld its cores.\n", held)
+		fmt.Printf("Jobs waited %v for a calm host.\n", held)
 	}
 	if *record {
 		ranAll := len(patterns) == 0 && *only == "" && *changed == ""

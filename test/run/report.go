@@ -5,6 +5,7 @@ package main
 import (
 	"errors"
 	"fmt"
+	"io"
 	"maps"
 	"os"
 	"path/filepath"
@@ -21,6 +22,7 @@ const fullMachine = 32
 
 // report prints each job as it ends, and then the whole run.
 type report struct {
+	out  io.Writer
 	host *machine
 	logs string // a folder for each job's output, or empty
 
@@ -30,7 +32,7 @@ type report struct {
 }
 
 func newReport(host *machine, logs string) *report {
-	r := &report{host: host, logs: logs, leftOut: map[string][]string{}}
+	r := &report{out: os.Stdout, host: host, logs: logs, leftOut: map[string][]string{}}
 	if !videotest.HasLibraries() {
 		r.leaveOut("the tests of wick-encoder's engine", "needs the libraries of deploy/install-encoder.sh")
 	}
@@ -51,10 +53,11 @@ func (r *report) add(ended result) {
 	}
 	line := fmt.Sprintf("%4.0f s %2d cores %3.0f%% used  %s", ended.took.Seconds(), ended.job.cores(), 100*ended.conditions.own, ended.job.name)
 	if ended.failure == "" {
-		fmt.Println("ok  ", line)
+		fmt.Fprintln(r.out, "ok  ", line)
 		return
 	}
-	fmt.Printf("FAIL %s\n%s%s\n\n", line, ended.evidence(), ended.conditions)
+	// A CI service may keep only what follows the first "--- FAIL", so that is left to the summaries at the end.
+	fmt.Fprintf(r.out, "bad  %s\n%s%s\n\n", line, strings.ReplaceAll(ended.evidence(), "FAIL", "failed"), ended.conditions)
 }
 
 func (r *report) keepLog(ended result) error {
@@ -72,37 +75,24 @@ func (r *report) keepLog(ended result) error {
 func (r *report) conclude(took time.Duration) error {
 	for _, reason := range slices.Sorted(maps.Keys(r.leftOut)) {
 		tests := slices.Compact(slices.Sorted(slices.Values(r.leftOut[reason])))
-		fmt.Printf("\nLeft out (%s):\n  %s\n", reason, strings.Join(tests, "\n  "))
+		fmt.Fprintf(r.out, "\nLeft out (%s):\n  %s\n", reason, strings.Join(tests, "\n  "))
 	}
-	tests, failures := 0, 0
+	fmt.Fprintf(r.out, "\n%d jobs took %v.\n", len(r.results), took.Round(time.Second))
+	var passed, failed, skipped int
 	for _, ended := range r.results {
-		tests += len(ended.job.tests)
+		passed, skipped = passed+ended.count("PASS"), skipped+ended.count("SKIP")
 		if ended.failure != "" {
-			failures++
-			fmt.Printf("\nFAILED %s: %s\n  %s\n", ended.job.name, ended.failure, ended.conditions)
+			failed += max(1, ended.count("FAIL"))
+			fmt.Fprint(r.out, ended.summary())
 		}
 	}
-	fmt.Printf("\n%d tests in %d jobs took %v.\n", tests, len(r.results), took.Round(time.Second))
-	if failures > 0 {
-		r.printCauses()
-		return fmt.Errorf("%d jobs failed", failures)
+	fmt.Fprintf(r.out, "%d passed, %d failed, %d skipped\n", passed, failed, skipped)
+	if failed > 0 {
+		return errors.New("tests failed")
 	}
 	mustRunAll := os.Getenv("CI") != "" && len(r.host.cores) >= fullMachine
 	if mustRunAll && len(r.leftOut) > 0 {
 		return errors.New("tests were left out, which CI allows only on a small machine")
 	}
-	fmt.Println("PASS")
 	return nil
-}
-
-// printCauses ends the output with each failed assertion, since a CI service may keep only its last lines.
-func (r *report) printCauses() {
-	for _, ended := range r.results {
-		if ended.failure == "" {
-			continue
-		}
-		for _, cause := range causes(ended.evidence()) {
-			fmt.Printf("%s: %s\n", ended.job.name, cause)
-		}
-	}
 }

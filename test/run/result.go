@@ -3,6 +3,7 @@
 package main
 
 import (
+	"fmt"
 	"regexp"
 	"slices"
 	"strings"
@@ -62,6 +63,27 @@ func (r *result) endings() map[string]string {
 		endings[match[2]] = match[1]
 	}
 	return endings
+}
+
+// count gives the number of top-level tests that ended in one way.
+func (r *result) count(ending string) (tests int) {
+	for _, how := range r.endings() {
+		if how == ending {
+			tests++
+		}
+	}
+	return tests
+}
+
+// summary tells of a failure in a few lines, with the first cause first.
+func (r *result) summary() string {
+	const mostRunes = 520 // of the causes
+	name := r.job.name
+	if failed, named := strings.CutPrefix(r.failure, "failed: "); named {
+		name, _, _ = strings.Cut(failed, ",")
+	}
+	why := strings.Join(append(causes(r.evidence(), r.job.pkg.Dir), r.job.pkg.name()+" "+r.failure), "\n  ")
+	return fmt.Sprintf("--- FAIL: %s (%.2fs)\n  %.*s\n  %s\n", name, r.took.Seconds(), mostRunes, why, r.conditions.stalls())
 }
 
 // linesOf gives the lines of output that belong to the wanted tests and subtests.

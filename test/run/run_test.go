@@ -5,7 +5,9 @@ package main
 import (
 	"errors"
 	"fmt"
+	"os"
 	"path/filepath"
+	"strings"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -27,7 +29,7 @@ func TestNoTwoJobsShareACoreAndLongOnesStartFirst(t *testing.T) {
 		holders := map[int]string{}
 		starts := map[string]time.Duration{}
 		began := time.Now()
-		schedule(t.Context(), jobs, []int{2, 3, 4, 5, 8, 9, 10, 11}, began, func(bool) float64 { return 0 }, func(j job, cores []int) {
+		schedule(t.Context(), jobs, []int{2, 3, 4, 5, 8, 9, 10, 11}, 0, func(bool) float64 { return 0 }, func(j job, cores []int) {
 			mu.Lock()
 			starts[j.name] = time.Since(began)
 			assert.Len(t, cores, j.cores())
@@ -48,33 +50,35 @@ func TestNoTwoJobsShareACoreAndLongOnesStartFirst(t *testing.T) {
 	})
 }
 
-func TestJobsWithDeadlinesWaitForACalmHostWhileThereIsTime(t *testing.T) {
+func TestJobsWithDeadlinesWaitForACalmHostWhileTheOthersRun(t *testing.T) {
 	jobs := []job{
 		{name: "tight", runsClusters: true, reservation: reservation{16, 1, 10}},
 		{name: "timed", runsClusters: true, reservation: reservation{4, 8, 100}},
 		{name: "simulated", runsClusters: true, reservation: reservation{1, 1, 5}},
 		{name: "unit", reservation: reservation{32, 1, 30}},
 	}
-	// play gives the second in which each job starts.
-	play := func(busyFor, within time.Duration) map[string]float64 {
+	// play gives the second in which each job starts, on a host that withholds a share of its time at first.
+	play := func(share float64, busyFor, patience time.Duration) map[string]float64 {
 		starts := map[string]float64{}
 		synctest.Test(t, func(t *testing.T) {
 			began := time.Now()
-			stolen := func(bool) float64 { return map[bool]float64{true: 0.3}[time.Since(began) < busyFor] }
+			stolen := func(bool) float64 { return map[bool]float64{true: share}[time.Since(began) < busyFor] }
 			var mu sync.Mutex
-			schedule(t.Context(), jobs, make([]int, 32), began.Add(within), stolen, func(j job, _ []int) {
+			waited := schedule(t.Context(), jobs, make([]int, 32), patience, stolen, func(j job, _ []int) {
 				mu.Lock()
-				starts[j.name] = time.Since(began).Seconds()
+				starts[j.name] = time.Since(began).Truncate(time.Second).Seconds()
 				mu.Unlock()
-				time.Sleep(time.Duration(j.seconds) * time.Second)
+				time.Sleep(time.Duration(j.seconds)*time.Second + time.Millisecond) // so that it never ends on a tick
 			})
+			assert.LessOrEqual(t, waited, patience)
 		})
 		return starts
 	}
-	assert.Equal(t, map[string]float64{"unit": 0, "simulated": 30, "timed": 35, "tight": 135}, play(0, time.Hour))
-	assert.Equal(t, map[string]float64{"unit": 0, "simulated": 30, "timed": 201, "tight": 301}, play(200*time.Second, time.Hour))
-	assert.Equal(t, map[string]float64{"unit": 0, "simulated": 30, "timed": 155, "tight": 490}, play(time.Hour, 500*time.Second))
-	assert.Equal(t, map[string]float64{"unit": 0, "simulated": 30, "timed": 35, "tight": 255}, play(time.Hour, 0))
+	assert.Equal(t, map[string]float64{"timed": 0, "tight": 100, "unit": 110, "simulated": 140}, play(0.5, time.Hour, 0), "with no patience")
+	assert.Equal(t, map[string]float64{"simulated": 0, "unit": 5, "timed": 35, "tight": 135}, play(0, 0, time.Hour), "on a calm host")
+	assert.Equal(t, map[string]float64{"simulated": 0, "unit": 5, "timed": 228, "tight": 328}, play(0.5, 200*time.Second, time.Hour), "after a spell")
+	assert.Equal(t, map[string]float64{"simulated": 0, "unit": 5, "timed": 235, "tight": 435}, play(0.5, time.Hour, 300*time.Second), "on a busy host")
+	assert.Equal(t, map[string]float64{"simulated": 0, "unit": 5, "timed": 89, "tight": 216}, play(0.1535, time.Hour, 300*time.Second), "on one that is nearly calm")
 }
 
 func TestASmallMachineRunsFewerSubtestsAtOnceButNeverOnFewerCoresEach(t *testing.T) {
@@ -161,7 +165,51 @@ func TestEachFailedAssertionTakesOneLine(t *testing.T) {
 		"        \tError:      \tNot equal: \n        \t            \texpected: 1\n        \tTest:       \tTestA\n"
 	logged := "    a_test.go:11: got 2\n"
 	assert.Equal(t, []string{"old rig.go:120 a_test.go:7: Should be true gave up", "a_test.go:9: Not equal: expected: 1", "panic: oops"},
-		causes(failed+failed+logged+other+"panic: oops\n"))
-	assert.Equal(t, []string{"a_test.go:11: got 2"}, causes(logged))
-	assert.Equal(t, []string{"a_test.go:9: Not equal: expected: 1", "Error: hls.js gave up"}, causes(other+"  \tError: hls.js gave up\n  \tNode.js v20\n"))
+		causes(failed+failed+logged+other+"panic: oops\n", ""))
+	assert.Equal(t, []string{"a_test.go:11: got 2"}, causes(logged, ""))
+	assert.Equal(t, []string{"a_test.go:9: Not equal: expected: 1", "Error: hls.js gave up"}, causes(other+"  \tError: hls.js gave up\n  \tNode.js v20\n", ""))
+	assert.Equal(t, []string{"old rig.go:120 a_test.go:7: Should be true gave up at last"}, causes(failed+"        \t            \tat last\n", ""))
+	assert.Equal(t, []string{"a_test.go:9: Not equal: expected: 1"}, causes(strings.Replace(failed, "7: \n", "7: failed as expected:\n", 1)+other, ""))
+}
+
+func TestAPlainErrorIsToldFromTheLogsAfterIt(t *testing.T) {
+	dir := t.TempDir()
+	require.NoError(t, os.WriteFile(filepath.Join(dir, "a_test.go"), []byte("t.Errorf(\"got %d\", n)\nt.Log(err.Error())\n"), 0o644))
+	assert.Equal(t, []string{"a_test.go:1: got 2"}, causes("    a_test.go:1: got 2\n"+strings.Repeat("    a_test.go:2: stopped\n", 9), dir))
+}
+
+func TestTheFirstFailLineIsFollowedByTheAssertionAndTheWorstSecond(t *testing.T) {
+	long := strings.Repeat("0x24, ", 200)
+	broken := result{
+		job: job{name: "test/a.TestBroken", pkg: &goPackage{ImportPath: module + "test/a"}, tests: []string{"TestBroken"}},
+		output: "=== RUN   TestBroken\n    a_test.go:9: \n        \tError Trace:\t/src/a_test.go:9\n        \tError:      \tNot equal: \n" +
+			"        \t            \texpected: one " + long + "\n        \t            \tactual  : two " + long + "\n        \tTest:       \tTestBroken\n" +
+			strings.Repeat("    a_test.go:3: a node's log\n", 100) + "--- FAIL: TestBroken (0.00s)\nFAIL\n",
+		conditions: conditions{worstSecond: 0.62},
+	}
+	sound := result{job: job{pkg: broken.job.pkg, tests: []string{"TestSound"}}, output: "--- PASS: TestSound (0.00s)\n"}
+	var out strings.Builder
+	r := newReport(&machine{}, "")
+	r.out = &out
+	for _, ended := range []result{broken, sound} {
+		ended.judge(nil)
+		r.add(ended)
+	}
+	require.Error(t, r.conclude(time.Second))
+
+	_, closing, _ := strings.Cut(out.String(), "--- FAIL")
+	assert.Regexp(t, `^: TestBroken .*\n  a_test.go:9: expected one .*, actual two (?s:.*)62% of a core.*\n1 passed, 1 failed, 0 skipped\n$`, closing)
+	assert.Less(t, len(closing), 700)
+}
+
+func TestTheWorstSecondIsThatOfOneOfTheJobsCores(t *testing.T) {
+	var w theftWatch
+	began := time.Now()
+	at := func(sample int) time.Time { return began.Add(time.Duration(sample) * time.Second / samplesASecond) }
+	for i, stolen := range []float64{0, 25, 50, 75, 100, 100, 100, 100, 100, 100, 120, 140, 140, 140, 140} {
+		w.add(map[int]coreTimes{0: {at: at(i)}, 1: {at: at(i), stolen: stolen}, 2: {at: at(i), stolen: 25 * float64(i)}})
+	}
+	share, ended := w.worstSecond([]int{0, 1}, at(8))
+	assert.InDelta(t, 0.4, share, 0.001)
+	assert.Equal(t, at(11), ended)
 }
