@@ -40,9 +40,13 @@ const (
 	// The crowd asks for a new segment this often. That fills an empty disk in a quarter of a minute.
 	crowdEvery = 140 * time.Millisecond
 	outage     = 8 * time.Second
+	// A disk that has less room evicts, so a set-up can wait for this much.
+	roomForARound = 64 << 20
 	// A read of the bucket that takes hedgeAfter gets an encode beside it. The next get less time, for waryFor.
 	hedgeAfter = 250 * time.Millisecond
 	waryFor    = 2 * time.Second
+	// A node that is silent for suspectAfter gets no lease, so another repeats the encode that it has begun by itself.
+	suspectAfter = 600 * time.Millisecond
 )
 
 // evening is three nodes on small disks, and a crowd that watches what nobody has watched before.
@@ -113,6 +117,9 @@ func (e *evening) fill(bytes int) {
 		for _, title := range e.titles {
 			keys = append(keys, title.At(e.asked/uint32(len(e.titles))))
 		}
+		rig.Await(e.t, "the disks have room for a round", func() bool {
+			return !slices.ContainsFunc(e.Nodes, func(n *rig.Node) bool { return e.disks[n].Free() < roomForARound })
+		})
 		atOnce := len(keys)
 		if e.asked == 0 { // a start takes 8 of the 48 slots
 			atOnce = 3
@@ -172,6 +179,25 @@ func (e *evening) start(keys []media.Key) (times []time.Duration) {
 	return times
 }
 
+// startOnEachNode is start for one segment a node. It returns once the nodes give reads their usual time again.
+func (e *evening) startOnEachNode(keys []media.Key) []time.Duration {
+	times := e.start(keys)
+	if slices.Max(times) >= hedgeAfter {
+		time.Sleep(waryFor)
+	}
+	return times
+}
+
+// atLeast counts the times that reach a limit.
+func atLeast(limit time.Duration, times []time.Duration) (count float64) {
+	for _, took := range times {
+		if took >= limit {
+			count++
+		}
+	}
+	return count
+}
+
 // loseBucket leaves the viewers on through an outage. The crowd rests, since these disks would hold
 // only seconds of what it watches.
 func (e *evening) loseBucket(how string, fault buckettest.Fault) {
@@ -186,7 +212,8 @@ func (e *evening) loseBucket(how string, fault buckettest.Fault) {
 	time.Sleep(rig.ColdLimit)
 }
 
-// objects reads the whole bucket, and requires that each object has the hash in its name.
+// objects reads the whole bucket, and requires that each object has the hash in its name, or is the placeholder of an
+// upload that is under way or was cut off. A segment is true in the result if some folder has it whole.
 func (e *evening) objects() map[disk.Copy]bool {
 	found := map[disk.Copy]bool{}
 	for key := range e.bucket.List("wick/") {
@@ -199,26 +226,37 @@ func (e *evening) objects() map[disk.Copy]bool {
 		require.NoError(e.t, err)
 		body, err := io.ReadAll(object)
 		require.NoError(e.t, err)
-		require.Equal(e.t, c.Digest, media.Sum(body))
-		found[c] = true
+		isWhole := media.Sum(body) == c.Digest
+		require.True(e.t, isWhole || len(body) == buckettest.PlaceholderSize, "the %d bytes of %s have another hash", len(body), key)
+		found[c] = found[c] || isWhole
 	}
 	return found
 }
 
+// hasWhole reports whether the bucket lists more than a placeholder under a hash.
+func (e *evening) hasWhole(digest string) bool {
+	for object, size := range e.bucket.List("wick/") {
+		if strings.HasSuffix(object, digest) && size > buckettest.PlaceholderSize {
+			return true
+		}
+	}
+	return false
+}
+
 func (e *evening) requireNothingLost() {
 	archived := map[media.Key]string{}
-	for c := range e.objects() {
+	for c, isWhole := range e.objects() {
 		key := c.Key
 		key.Title = key.Title.Base() // an object is named by its track, and e.saved by the title's id
-		archived[key] = c.Digest.String()
+		if isWhole {
+			archived[key] = c.Digest.String()
+		}
 	}
 	for key, digest := range e.saved {
 		record := e.Nodes[0].Record(key)
 		require.Equal(e.t, digest, record.SHA256)
 		if archived[key] != digest && e.Nodes[0].GoodCopies(key) != 2 { // it may have left since the bucket was read
-			require.True(e.t, slices.ContainsFunc(slices.Collect(maps.Keys(e.bucket.List("wick/"))), func(object string) bool {
-				return strings.HasSuffix(object, digest)
-			}), "%s is neither on two disks nor in the bucket", key)
+			require.True(e.t, e.hasWhole(digest), "%s is neither on two disks nor in the bucket", key)
 		}
 	}
 }
@@ -239,16 +277,21 @@ func TestACatalogueFiveTimesTheDisks(t *testing.T) {
 	e.play(5*allDisks, func() {})
 
 	rebuilt, keys := e.Metric("wick_segments_rebuilt_total"), e.evicted(30)
+	earlierReads := len(e.bucket.Reads())
 	var times []time.Duration
 	for some := range slices.Chunk(keys, 6) {
-		times = append(times, e.start(some)...)
+		for three := range slices.Chunk(some, len(e.Nodes)) {
+			times = append(times, e.startOnEachNode(three)...)
+		}
 		for _, key := range some {
 			rig.Await(t, key.String()+" is back on two nodes", func() bool { return e.Nodes[0].GoodCopies(key) == 2 })
 		}
 	}
 	slices.Sort(times)
 	e.Note("played %d MiB in %d segments; evicted ones start in %v at the median and %v at most", e.played>>20, len(e.saved), times[len(times)/2], slices.Max(times))
-	require.Equal(t, rebuilt, e.Metric("wick_segments_rebuilt_total"))
+	rebuilt = e.Metric("wick_segments_rebuilt_total") - rebuilt
+	slowReads := atLeast(hedgeAfter, e.bucket.Reads()[earlierReads:]) // the audience's too
+	require.LessOrEqual(t, rebuilt, max(atLeast(hedgeAfter, times), slowReads), "only a slow read gets an encode; the starts took %v", times)
 	require.Contains(t, e.Wick("status"), "has the only copy of")
 	for _, s := range audience.Judge("--has-archive").Segments { // the checker does not read the bucket
 		if _, known := e.saved[s.Key]; !known {
@@ -281,15 +324,12 @@ func TestAnArchiveOutlivesTheLedgerAndEndsWithItsTitles(t *testing.T) {
 		return !slices.ContainsFunc(e.Nodes, func(n *rig.Node) bool { return !n.Record(keys[0]).Saved })
 	})
 	require.Zero(t, e.Metric("wick_encodes_total"))
-	var slow float64
-	for three := range slices.Chunk(keys, len(e.Nodes)) { // one on each node
-		times := e.start(three)
-		if first, _ := slices.BinarySearch(times, hedgeAfter); first < len(times) {
-			slow += float64(len(times) - first)
-			time.Sleep(waryFor)
-		}
+	var times []time.Duration
+	for three := range slices.Chunk(keys, len(e.Nodes)) {
+		times = append(times, e.startOnEachNode(three)...)
+		ordered := atLeast(hedgeAfter, times) + atLeast(suspectAfter, times)
 		// A second worker gets an encode that is slow itself.
-		require.LessOrEqual(t, e.Metric("wick_encodes_total"), slow+e.Metric("wick_hedges_total"), "after starts of %v", times)
+		require.LessOrEqual(t, e.Metric("wick_encodes_total"), ordered+e.Metric("wick_hedges_total"), "after starts of %v", times)
 	}
 	require.Zero(t, e.Metric("wick_segments_saved_total"))
 	require.Zero(t, e.Metric(`wick_repairs_total{action="reencode"}`))
@@ -312,8 +352,14 @@ func TestAnArchiveOutlivesTheLedgerAndEndsWithItsTitles(t *testing.T) {
 	e.bucket.Fail(buckettest.Healthy)
 	rig.Await(t, "the last copy is gone", func() bool { return e.cluster().Deleting == nil })
 
-	left := slices.Collect(maps.Keys(e.objects()))
-	require.NotEmpty(t, left, "the first title's")
+	objects := e.objects()
+	require.Contains(t, slices.Collect(maps.Values(objects)), true, "the first title's")
+	for c, isWhole := range objects {
+		if !isWhole && e.Nodes[0].Record(c.Key).Saved {
+			rig.Await(t, "the upload of "+c.Key.String()+" is repeated", func() bool { return e.hasWhole(c.Digest.String()) })
+		}
+	}
+	left := slices.Collect(maps.Keys(objects))
 	for _, n := range e.Nodes {
 		for _, c := range n.Copies() {
 			left = append(left, c.Copy)

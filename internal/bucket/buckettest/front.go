@@ -10,6 +10,7 @@ import (
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -60,6 +61,7 @@ type Front struct {
 	mu                sync.Mutex
 	held              []*http.Request
 	counts            map[string]int
+	reads             []time.Duration
 }
 
 // Front starts one for the length of a test. It delays every request by latency.
@@ -88,7 +90,9 @@ func (s *Server) Front(t testing.TB, latency time.Duration) *Front {
 	}
 	f.proxy = proxy
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		f.count(r)
+		if f.count(r) == http.MethodGet {
+			defer f.timeRead(time.Now())
+		}
 		if r.Method == http.MethodPut {
 			f.puts.Add(1)
 			defer f.puts.Add(-1)
@@ -147,14 +151,18 @@ const (
 	Listing = "listing"
 )
 
-// isUpload leaves out the few bytes that an archive writes first, to hold an object's place.
-func isUpload(r *http.Request) bool { return r.Method == http.MethodPut && r.ContentLength > 5 }
+// PlaceholderSize is that of the bytes which an archive writes first, to hold an object's place.
+const PlaceholderSize = 5
 
-func (f *Front) count(r *http.Request) {
-	kind := r.Method
+func isUpload(r *http.Request) bool {
+	return r.Method == http.MethodPut && r.ContentLength > PlaceholderSize
+}
+
+func (f *Front) count(r *http.Request) (kind string) {
+	kind = r.Method
 	switch {
 	case strings.Contains(r.URL.Path, "/."):
-		return
+		return ""
 	case isUpload(r):
 		kind = Upload
 	case r.Method == http.MethodGet && r.URL.RawQuery != "":
@@ -163,6 +171,20 @@ func (f *Front) count(r *http.Request) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.counts[kind]++
+	return kind
+}
+
+func (f *Front) timeRead(began time.Time) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.reads = append(f.reads, time.Since(began))
+}
+
+// Reads gives how long each read of an object has taken, in the order of their ends.
+func (f *Front) Reads() []time.Duration {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return slices.Clone(f.reads)
 }
 
 // Counts gives the number of requests so far by kind, without those for a folder whose name starts with a dot.

@@ -43,6 +43,7 @@ func TestArchive(t *testing.T) {
 		"lost holders cost no bytes":              lostHoldersCostNoBytes,
 		"older segments are uploaded":             olderSegmentsAreUploaded,
 		"so are the saves of an outage":           savesOfAnOutageAreUploadedAfterIt,
+		"and uploads that were cut off":           cutOffUploadsAreRepeated,
 		"one holder uploads though both evict":    oneHolderUploadsThoughBothEvict,
 		"a deletion overtakes uploads":            deletionOvertakesUploads,
 		"the idlest leave first":                  idlestLeaveFirst,

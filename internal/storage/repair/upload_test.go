@@ -1,13 +1,16 @@
 package repair_test
 
 import (
+	"maps"
 	"net/http"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/wick-cluster/wick/internal/bucket/buckettest"
+	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/storage/copies/copiestest"
 	"github.com/wick-cluster/wick/internal/storage/repair"
@@ -116,6 +119,24 @@ func savesOfAnOutageAreUploadedAfterIt(_ *testing.T, c archived) {
 	c.start(1)
 	require.Eventually(c.t, func() bool { return !c.Node(2).Archive.Writable() }, patience, poll)
 	c.bucket.Fail(buckettest.Healthy)
+	c.awaitUploads()
+}
+
+// The nodes end between the placeholders and the uploads, and so forget what they were to upload.
+func cutOffUploadsAreRepeated(t *testing.T, c archived) {
+	c.awaitUploads()
+	c.bucket.Fail(buckettest.Holding)
+	c.add(5, 1, 2)
+	require.Eventually(t, func() bool { return len(c.objects()) > len(c.segments)-5 }, patience, poll)
+	for _, id := range []member.ID{1, 2} {
+		c.stops[id]()
+	}
+	require.Contains(t, slices.Collect(maps.Values(c.bucket.List(t.Name()+"/"))), int64(buckettest.PlaceholderSize))
+	c.bucket.Fail(buckettest.Healthy)
+	for _, id := range []member.ID{1, 2} {
+		c.Restart(id, c.Node(id).Disk)
+		c.start(id)
+	}
 	c.awaitUploads()
 }
 
