@@ -65,3 +65,16 @@ With two thirds of the CPU withheld, `TestBrokenEncoderTakesOnlyItsNodeOutOfServ
 - **The stand-in tests would fail under `-steal 0.5`.** Thirteen of the longest passed, most on two cores, and one failed when the host took another quarter. Imitated theft is milder than the real kind, since the guest's scheduler sees it and moves threads away.
 - **More slots would end the queue in `test/encoders`.** With 8 and with 24 it failed or came as near as with 4. The time went to starting processes.
 - **The build before the jobs was slow.** Most of its 86 s was the runner, which asked one binary after another for its tests. One with the race detector sleeps for a second as it ends.
+
+## A refusal that can be read, and a longer calm
+CI refused four runs in a row, two of them with 12 and 26% of a job's cores stolen. It keeps about 800 characters from the first `--- FAIL`, and `-test.v` prints an assertion before that line, so three of the four showed none.
+
+| change | why |
+|---|---|
+| Only the closing block has `--- FAIL`, followed by the place, both values and the worst stolen second. | An expected hash once filled the line, and left no room for the actual one. A mean over a job hides the half second that causes an election. |
+| Jobs with deadlines start first, and the others fill the bad spells. | The others used to run first, and so spent six minutes of whatever calm there was. |
+| Calm is 30 s with no 5 s over 10% stolen. It used to be the last 5 s, with up to 20%. | Theft comes in spells, as measured above. |
+| That limit rises to 30% as the 30 minutes of patience run out. | A host that always withholds 12% would otherwise use them up, and leave its worst spells unguarded. |
+| The short tests run after the linters, and not beside them. | They share the machine with each other already. It adds about two minutes. |
+
+None of these was measured alone, since a host's load can't be repeated. A spell that begins in mid-job can still fail it.
