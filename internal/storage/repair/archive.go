@@ -2,10 +2,7 @@ package repair
 
 import (
 	"context"
-	"sync"
 	"time"
-
-	"golang.org/x/sync/semaphore"
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/ledger"
@@ -16,9 +13,6 @@ import (
 )
 
 const (
-	// Evictions wait for a distant bucket more than for the disk, so many run at once.
-	evictions     = 64
-	evictionBytes = 32 << 20
 	// Only the next walk frees the room, so evictions stop after so many times as long as this one took.
 	evictionShare = 4
 
@@ -58,68 +52,28 @@ func (v *surveyor) evictIdlest(ctx context.Context, idlest *archive.Idlest, walk
 	picked := idlest.Pick(ctx, excess-v.leaving)
 	starting, cancel := context.WithTimeout(ctx, evictionShare*max(walk, v.cfg.Poll))
 	defer cancel()
-	v.manyAtOnce(starting, picked, func(c disk.Copy) {
-		v.fail(ctx, v.evict(ctx, task{Copy: c, duty: duty{action: evict}}))
+	v.manyAtOnce(starting, picked, func(c disk.Copy) func() {
+		record, mayGo, err := v.readyToEvict(ctx, c)
+		return func() {
+			v.fail(ctx, err)
+			if mayGo {
+				v.leaveToArchive(task{Copy: c}, record)
+			}
+		}
 	})
 }
 
-// crowding says by how much fewer transfers must run at once than a fast link to the bucket allows. On a slow
-// one, many would all time out together. They widen again for as long as they end early.
-type crowding struct {
-	mu    sync.Mutex
-	fewer float64 // than evictions
-}
-
-func (c *crowding) read() float64 {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return evictions / (evictions - c.fewer)
-}
-
-func (c *crowding) learn(slow bool) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if slow {
-		c.fewer += (evictions - 1 - c.fewer) / 2
-	} else {
-		c.fewer = max(0, c.fewer-1)
-	}
-}
-
-// manyAtOnce does work that waits for the bucket on each of this node's copies, until starting ends.
-func (s *Service) manyAtOnce(starting context.Context, names []disk.Copy, do func(disk.Copy)) {
-	var running sync.WaitGroup
-	defer running.Wait()
-	memory := semaphore.NewWeighted(evictionBytes)
-	for _, c := range names {
-		size := int(s.sizeHere(c))
-		weight := min(int64(float64(max(size, evictionBytes/evictions))*s.crowding.read()), evictionBytes)
-		if memory.Acquire(starting, weight) != nil {
-			return
-		}
-		running.Go(func() {
-			defer memory.Release(weight)
-			began := time.Now()
-			do(c)
-			s.crowding.learn(time.Since(began) > archive.Timeout(size)/3)
-		})
-	}
-}
-
-// evict gives up both copies of a segment, once the archive's has been read back. It has usually been there since
+// readyToEvict lets both copies of a segment go, once the archive's has been read back. It has usually been there since
 // its save, but the bucket may have lost or damaged it.
-func (r *round) evict(ctx context.Context, t task) error {
-	record, mine, err := r.cfg.Copies.Owes(t.Copy)
+func (r *round) readyToEvict(ctx context.Context, c disk.Copy) (_ ledger.Record, mayGo bool, _ error) {
+	record, mine, err := r.cfg.Copies.Owes(c)
 	if !mine || !r.cfg.Archive.Writable() {
-		return err
+		return record, false, err
 	}
-	if r.view.uploader(record) == r.view.self || r.cfg.Archive.Confirm(ctx, t.Copy, record.Size) != nil { // an uploader reads first
-		if err := r.haveUploaded(ctx, r.view, t.Copy, record, true); err != nil {
-			return err
-		}
+	if r.view.uploader(record) == r.view.self || r.cfg.Archive.Confirm(ctx, c, record.Size) != nil { // an uploader reads first
+		err = r.haveUploaded(ctx, r.view, c, record, true)
 	}
-	r.leaveToArchive(t, record)
-	return nil
+	return record, err == nil, err
 }
 
 func (r *round) leaveToArchive(t task, record ledger.Record) {

@@ -129,8 +129,8 @@ type Service struct {
 	toSweep        chan []stray
 	toErase        chan struct{}
 	toMakeRoom     chan struct{}
-	crowding       crowding
-	uploading      sync.Map // disk.Copy to a channel that is closed when its upload ends
+	transfers      transferPool // to and from the archive
+	uploading      sync.Map     // disk.Copy to a channel that is closed when its upload ends
 	awaitingUpload atomic.Int64
 	sweeping       atomic.Bool
 	walked         atomic.Bool // to the end of the disk, which tells the store how much it holds
@@ -182,6 +182,7 @@ func (s *Service) awaitTurn(ctx context.Context) {
 
 // Run repairs until ctx ends.
 func (s *Service) Run(ctx context.Context) {
+	defer s.transfers.running.Wait()
 	var parts sync.WaitGroup
 	defer parts.Wait()
 	for _, part := range []func(context.Context){

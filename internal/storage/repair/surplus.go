@@ -107,7 +107,7 @@ func (s *Service) proveSpare(ctx context.Context, strays []stray) (spare []stray
 	for c, answer := range s.askHolders(ctx, view, slices.Collect(maps.Keys(read)), s.cfg.Copies.Sizes) {
 		given, asked := archived[c]
 		switch {
-		case answer.Evicted() && !asked, !slices.Equal(answer.Holders, read[c].Holders): // it was moved just now
+		case answer.Evicted() && !asked, !slices.Equal(answer.Holders, read[c].Holders): // it was moved just now, or its read straggled
 		case answer.Evicted() && !given, !answer.held(), !read[c].held():
 			needed = append(needed, c)
 		default:
@@ -122,35 +122,37 @@ func (s *Service) isEvicted(c disk.Copy) bool {
 	return record.Evicted()
 }
 
-// askArchive says of each copy whether the archive gave it back.
+// askArchive says of each copy whether the archive gave it back. It leaves out the stragglers, for the next sweep.
 func (s *Service) askArchive(ctx context.Context, evicted []disk.Copy) map[disk.Copy]bool {
 	asking, giveUp := context.WithCancel(ctx)
 	defer giveUp()
 	silence := time.AfterFunc(archiveSilence, giveUp)
 	defer silence.Stop()
-	var mu sync.Mutex
 	archived, failing := map[disk.Copy]bool{}, 0
 	for _, c := range evicted {
 		archived[c] = false
 	}
-	s.manyAtOnce(asking, evicted, func(c disk.Copy) {
+	stragglers := s.manyAtOnce(asking, evicted, func(c disk.Copy) func() {
 		record, _, err := s.cfg.Ledger.Record(c.Key)
 		if err == nil {
 			err = s.cfg.Archive.Confirm(asking, c, record.Size)
 		}
-		mu.Lock()
-		defer mu.Unlock()
-		archived[c] = err == nil
-		if err == nil || errors.Is(err, disk.ErrMissing) {
-			failing = 0
-			silence.Reset(archiveSilence)
-			return
-		}
-		failing++
-		if failing >= hopeless {
-			giveUp()
+		return func() {
+			archived[c] = err == nil
+			if err == nil || errors.Is(err, disk.ErrMissing) {
+				failing = 0
+				silence.Reset(archiveSilence)
+				return
+			}
+			failing++
+			if failing >= hopeless {
+				giveUp()
+			}
 		}
 	})
+	for _, c := range stragglers {
+		delete(archived, c)
+	}
 	return archived
 }
 

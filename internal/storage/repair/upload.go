@@ -47,7 +47,7 @@ func (s *Service) haveUploaded(ctx context.Context, view *clusterView, c disk.Co
 
 // mayWriteThrough leaves a slow link to evictions, since a full disk turns viewers away.
 func (s *Service) mayWriteThrough() bool {
-	linkIsSlow := s.crowding.read() >= 2
+	linkIsSlow := s.transfers.crowding.read() >= 2
 	isNeeded := linkIsSlow && s.excess() > 0
 	return s.cfg.Archive.Writable() && !isNeeded
 }
@@ -117,18 +117,19 @@ func (s *Service) writeThrough(ctx context.Context) {
 		if len(due) == 0 || !s.mayWriteThrough() {
 			continue
 		}
-		uploaded := make(chan disk.Copy, len(due))
-		s.manyAtOnce(ctx, due, func(c disk.Copy) {
-			if s.upload(ctx, c, false) == nil { // the archive reports its faults, and a survey a bad copy
-				uploaded <- c
+		uploaded := 0
+		s.manyAtOnce(ctx, due, func(c disk.Copy) func() {
+			err := s.upload(ctx, c, false) // the archive reports its faults, and a survey a bad copy
+			return func() {
+				if err == nil {
+					uploaded++
+					s.awaitingUpload.Add(-1)
+					delete(waiting, c)
+				}
 			}
 		})
-		s.awaitingUpload.Add(-int64(len(uploaded)))
-		if len(uploaded) == 0 {
+		if uploaded == 0 {
 			rest = min(2*before, retryShare*s.cfg.Poll)
-		}
-		for len(uploaded) > 0 {
-			delete(waiting, <-uploaded)
 		}
 	}
 }
