@@ -47,9 +47,7 @@ type round struct {
 	// storeIsWhole says that no pack or folder is out of reach, so a copy that is missing does not exist.
 	storeIsWhole func() bool
 
-	voided       []disk.Copy   // recalled copies whose receipts a sweep withdrew
-	wasOvertaken bool          // a sweep withdrew those of other moves
-	firstRest    time.Duration // before its first entry
+	voided []disk.Copy // recalled copies whose receipts a sweep withdrew
 
 	toCopy, toEncode chan task
 	moves            chan move
@@ -66,7 +64,6 @@ type round struct {
 
 func (s *Service) newRound(view *clusterView) *round {
 	r := &round{Service: s, view: view, flow: rate.NewLimiter(rate.Inf, 0), toCopy: make(chan task), moves: make(chan move, view.movesInEntry())}
-	r.firstRest = view.drawRest(firstGap)
 	r.storeIsWhole = sync.OnceValue(func() bool { return s.cfg.Store.Rediscover() == nil })
 	r.toEncode = make(chan task, min(maxReencodes, s.cfg.Ledger.Records()+1))
 	if s.cfg.Rate > 0 {

@@ -22,9 +22,8 @@ const (
 	// rest is drawn at random around that, or all their entries would come at once and hold up viewers'.
 	entryGap   = 25 * time.Millisecond
 	restFactor = 3
-	maxRest    = 30 * time.Second
 	firstGap   = 4 * entryGap // before any entry has shown what one takes
-	// turnMoves is the most that all nodes' entries hold in one such turn, so that even maxRest leaves the log room.
+	// turnMoves is the most that all nodes' entries hold in one such turn, so that even the longest rest leaves the log room.
 	turnMoves = 32 * batchSize
 	// pressedMoves is the most that all nodes commit in a second while slots are short. After a large loss the survivors
 	// have millions to make, each of which every node reads and writes, just when viewers' commits need them all.
@@ -43,26 +42,16 @@ type move struct {
 // movesInEntry is the most that one of this node's entries holds.
 func (p *clusterView) movesInEntry() int { return min(batchSize, turnMoves/max(1, p.up.Len())) }
 
-// drawRest gives a rest before an entry, if one node's entry counts for so long a turn.
-func (p *clusterView) drawRest(turn time.Duration) time.Duration {
-	return rand.N(min(2*time.Duration(p.up.Len())*turn, maxRest) + 1)
-}
-
-// restFirst takes the rest before a round's first entry now, so that its copies need not wait for it. A new copy has no
-// record during the rest, and a node that is short of room sweeps such copies early. It would do so in every round.
-func (r *round) restFirst(ctx context.Context) {
-	sleep.For(ctx, r.firstRest)
-	r.firstRest = 0
-}
-
 // commitMoves batches the round's moves until the channel closes.
 func (r *round) commitMoves(ctx context.Context) {
-	for rest, open := r.firstRest, true; open; {
+	live := time.Duration(r.view.up.Len())
+	maxRest := r.cfg.SweepAfter / 2 // since a new copy whose record comes later is swept, and its move refused
+	for rest, open := live*firstGap, true; open; {
 		var batch []move
-		batch, open = r.gather(ctx, rest)
+		batch, open = r.gather(ctx, rand.N(min(2*rest, maxRest)+1))
 		if began := time.Now(); len(batch) > 0 {
 			r.commitBatch(ctx, batch)
-			rest = r.view.drawRest(r.turnOf(batch, time.Since(began)))
+			rest = live * r.turnOf(batch, time.Since(began))
 		}
 	}
 }
@@ -152,7 +141,6 @@ func (r *round) count(ctx context.Context, batch []move, verdicts []ledger.Verdi
 		case verdict == ledger.BadCopies && m.action == recall: // which no survey would try again
 			r.voided = append(r.voided, disk.Copy{Key: m.Key, Digest: m.Digest})
 		case verdict != ledger.Moved: // by someone else, which is as good
-			r.wasOvertaken = r.wasOvertaken || verdict == ledger.BadCopies
 			r.fail(ctx, fmt.Errorf("move %s: %s", m.Key, verdict))
 		}
 	}

@@ -135,7 +135,6 @@ type Service struct {
 	sweeping       atomic.Bool
 	walked         atomic.Bool // to the end of the disk, which tells the store how much it holds
 	lastLost       int         // as the last survey found
-	wasOvertaken   bool        // by a sweep, in the last survey's moves
 }
 
 // New prepares a service. Nothing happens until Run.
@@ -287,9 +286,6 @@ func (s *Service) surveyAndMend(ctx context.Context, view *clusterView, exact, m
 			}
 		}
 	}()
-	if s.wasOvertaken {
-		v.restFirst(working)
-	}
 	if mayShed {
 		v.toShed = int64(s.cfg.Store.Health().PlaybackShare() / 2)
 	}
@@ -300,7 +296,6 @@ func (s *Service) surveyAndMend(ctx context.Context, view *clusterView, exact, m
 			v.publish()
 		}
 	})
-	s.wasOvertaken = v.wasOvertaken
 	s.sharedLosses.Store(v.sharedLossesFound.Load())
 	return v, v.report(ctx) && complete
 }
