@@ -13,3 +13,5 @@
 **What failed.** In 8c784e16 the test swept after 2 s. That was undone, since no test then had a sweep race a move.
 
 **Left.** A node that is short of room sweeps after 1 s, which a first rest among more than five nodes can outlast. Its move is then made again. No harm from that was seen.
+
+**A twin, and a design that lost.** `TestCopiesThatShareAZoneArePartedAndNoOthersMove` failed in the same way, once in about 750 runs. In 9193a6c7 a round that had been overtaken took its next rest before it copied, and then committed at once. That test then passed 1,118 times, and the design also covers the case that is left. But it needs state between rounds, for a retry that does no harm. Its first form drew a new rest after an empty batch, and so failed once in 34 runs.
