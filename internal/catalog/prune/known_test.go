@@ -1,0 +1,102 @@
+package prune
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/fxamacker/cbor/v2"
+	"github.com/stretchr/testify/require"
+
+	"github.com/wick-cluster/wick/internal/cluster/member"
+	"github.com/wick-cluster/wick/internal/encode"
+	"github.com/wick-cluster/wick/internal/encode/recipe"
+	"github.com/wick-cluster/wick/internal/known"
+	"github.com/wick-cluster/wick/internal/ledger"
+	"github.com/wick-cluster/wick/internal/media"
+)
+
+// shelf is a ledger with one film, whose first segment of each track is saved.
+type shelf struct {
+	*ledger.Ledger
+	t    *testing.T
+	film *media.Title
+}
+
+func newShelf(t *testing.T, sidecars ...string) shelf {
+	s := shelf{ledger.OpenMemory(), t, &media.Title{ID: "film", Plan: media.StandInPlan(time.Minute, media.StandIn{})}}
+	plan := &s.film.Plan
+	plan.Listed = slices.Clone(plan.Tracks())
+	r := recipe.Recipe{Version: 4, Rungs: slices.Repeat([]recipe.Rung{{SPS: []byte("sps."), PPS: []byte("pps")}}, media.Tiers)}
+	for n, name := range sidecars {
+		r.Subtitles = append(r.Subtitles, recipe.Subtitles{Sidecar: name})
+		plan.Listed = append(plan.Listed, media.Track{Rendition: media.Subtitles.Track(n), Price: time.Millisecond})
+	}
+	encoded, err := cbor.Marshal(r)
+	require.NoError(t, err)
+	plan.StandIn, plan.Build, plan.Source = nil, "libav", &media.Source{Location: "/film.mp4", Fingerprint: "1", Recipe: encoded, Digest: []byte{1}}
+	cmd := ledger.Command{Titles: []media.Title{*s.film}}
+	for _, track := range plan.Listed {
+		record := ledger.Record{Digest: media.Sum([]byte("saved")), Size: 5, Holders: []member.ID{1, 2}}
+		cmd.Adopt = append(cmd.Adopt, ledger.Adoption{Key: s.film.Key(track.Rendition, 0), Record: record})
+	}
+	_, _ = s.commit(t.Context(), cmd)
+	return s
+}
+
+func (s shelf) commit(_ context.Context, cmd ledger.Command) (*ledger.Result, error) {
+	result, err := s.Apply(s.Applied()+1, 1, cmd.Encode())
+	require.NoError(s.t, err)
+	require.Empty(s.t, result.(*ledger.Result).Refused)
+	return result.(*ledger.Result), nil
+}
+
+// isPassedOver prunes the film's newest revision.
+func (s shelf) isPassedOver(e encode.Encoder) bool {
+	newest, _, err := s.Newest("film")
+	require.NoError(s.t, err)
+	pruner := &Pruner{Ledger: s.Ledger, Encoder: e, History: func() member.History { return 1 }}
+	report, err := pruner.Prune(s.t.Context(), Order{Titles: []*media.Title{newest}, Commit: s.commit})
+	require.NoError(s.t, err)
+	return len(report.PassedOver) > 0
+}
+
+func TestABrokenTitleKeepsItsCopies(t *testing.T) {
+	s := newShelf(t)
+	_, _ = s.commit(t.Context(), ledger.Command{Settings: []ledger.Setting{{Name: ledger.BrokenPrefix + "film", Value: []byte{0xa0}}}})
+	kept := s.isPassedOver(encoder{body: "saved"})
+	known.Bug(t, "Should be true", func(t require.TestingT) { require.True(t, kept) })
+}
+
+// lacking is an encoder that finds one track's file gone.
+type lacking struct {
+	encoder
+	gone media.Rendition
+}
+
+func (l lacking) Prepare(p encode.Part, done func([]byte, error)) encode.Task {
+	if p.Key.Rendition == l.gone {
+		l.err = errors.New("no such file")
+	}
+	return l.encoder.Prepare(p, done)
+}
+
+func TestATitleKeepsItsCopiesWhicheverSubtitleFileIsGone(t *testing.T) {
+	s := newShelf(t, "en.srt", "fr.srt")
+	require.True(t, s.isPassedOver(lacking{encoder{body: "saved"}, media.Subtitles.Track(0)}))
+	kept := s.isPassedOver(lacking{encoder{body: "saved"}, media.Subtitles.Track(1)})
+	known.Bug(t, "Should be true", func(t require.TestingT) { require.True(t, kept) })
+}
+
+func TestATitleThatWasWarmedForItsPreparedLadderKeepsItsCopiesInANewRevision(t *testing.T) {
+	s := newShelf(t)
+	_, _ = s.commit(t.Context(), ledger.Command{Since: s.Applied(), Settings: []ledger.Setting{{Name: ledger.WarmPreparedPrefix + "film", Value: []byte{1}}}})
+	require.True(t, s.isPassedOver(encoder{body: "saved"}))
+	second := *s.film
+	second.ID = second.ID.At(2)
+	_, _ = s.commit(t.Context(), ledger.Command{Titles: []media.Title{second}})
+	kept := s.isPassedOver(encoder{body: "saved"})
+	known.Bug(t, "Should be true", func(t require.TestingT) { require.True(t, kept) })
+}
