@@ -54,8 +54,8 @@ func keep(folder string) error {
 	if kept := strings.TrimSpace(string(said)); err != nil || kept != build {
 		return fmt.Errorf("the copy is not the build %s: it says %q", build, kept)
 	}
-	fmt.Printf("Kept %s. Start nodes with --encoder wick-encoder --encoder %s\n", build, program)
-	return nil
+	_, err = fmt.Printf("Kept %s. Start nodes with --encoder wick-encoder --encoder %s\n", build, program)
+	return err
 }
 
 // isStatic reports whether a program needs no loader, as that of a release does not.

@@ -40,7 +40,7 @@ func run(args []string) error {
 	case len(args) == 1 && args[0] == "build":
 		build, err := newest()
 		if err == nil {
-			fmt.Println(build)
+			_, err = fmt.Println(build)
 		}
 		return err
 	case len(args) == 1 && args[0] == "forms":
@@ -66,10 +66,12 @@ func printForms() error {
 		return err
 	}
 	for _, form := range media.PreparedForms {
+		answer := "yes"
 		if err := engine.TestForm(form); err != nil {
-			fmt.Printf("%s: no, since %v\n", form, err)
-		} else {
-			fmt.Printf("%s: yes\n", form)
+			answer = "no, since " + err.Error()
+		}
+		if _, err := fmt.Printf("%s: %s\n", form, answer); err != nil {
+			return err
 		}
 	}
 	return nil

@@ -129,7 +129,7 @@ on it. One that was removed joins again, under new ids, once its nodes' folders 
 			return nil
 		}
 		cfg.Joined = true
-		systemOf(cmd.Context()).SurviveClosedPipes()
+		runOnUnattended(cmd)
 		return local.Up(cmd.Context(), cfg)
 	}
 	return cmd

@@ -214,7 +214,7 @@ wait for "wick found".`,
 		}
 		shared.disk.apply(&cfg)
 		cfg.Version, cfg.Log = buildVersion(), cfg.Log.With("node", id)
-		system.SurviveClosedPipes()
+		runOnUnattended(cmd)
 		return system.RunNode(cmd.Context(), cfg, log.Flush)
 	}
 	return cmd

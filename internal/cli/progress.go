@@ -32,6 +32,9 @@ func newProgress(out io.Writer, unit string) *progress {
 }
 
 func isTerminal(out io.Writer) bool {
+	if watched, ok := out.(*output); ok {
+		out = watched.Writer
+	}
 	f, ok := out.(*os.File)
 	return ok && term.IsTerminal(int(f.Fd()))
 }

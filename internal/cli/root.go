@@ -15,7 +15,7 @@ import (
 func Main(released string) {
 	version = released
 	ctx, stop := signal.NotifyContext(context.Background(), stopSignals...)
-	err := rootCommand().ExecuteContext(ctx)
+	err := executeRoot(ctx, rootCommand())
 	stop()
 	if err != nil {
 		fmt.Fprintln(os.Stderr, "wick:", err)

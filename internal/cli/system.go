@@ -21,8 +21,8 @@ import (
 type System interface {
 	// Program is the path by which this process was started.
 	Program() (string, error)
-	// SurviveClosedPipes keeps a long-running command alive when whoever read its output has gone.
-	SurviveClosedPipes()
+	// SurviveHangUps keeps a long-running command alive when whoever read its output has gone, and through SIGHUP.
+	SurviveHangUps()
 	// Launch starts another process.
 	Launch(argv []string, log *os.File) (local.Process, error)
 	// Listen opens the node's HTTP port, or takes it over from before a restart.
@@ -40,7 +40,7 @@ func Run(ctx context.Context, system System, args []string, in io.Reader, out, e
 	root.SetIn(in)
 	root.SetOut(out)
 	root.SetErr(errs)
-	return root.ExecuteContext(context.WithValue(ctx, systemKey{}, system))
+	return executeRoot(context.WithValue(ctx, systemKey{}, system), root)
 }
 
 type systemKey struct{}
@@ -56,7 +56,10 @@ type operatingSystem struct{}
 
 func (operatingSystem) Program() (string, error) { return programPath() }
 
-func (operatingSystem) SurviveClosedPipes() { signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE) }
+func (operatingSystem) SurviveHangUps() {
+	signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE)
+	signal.Ignore(syscall.SIGHUP) // unlike a handler, this holds for children, and through a restart in place
+}
 
 func (operatingSystem) Launch(argv []string, log *os.File) (local.Process, error) {
 	return local.Launch(argv, log)

@@ -27,10 +27,10 @@ func createTokenCommand() *cobra.Command {
 	role := cmd.Flags().String("role", string(api.RoleTitles), "what the token may do: titles, sign, worker or edge")
 	return remoteCommand(cmd, func(cmd *cobra.Command, args []string, client *api.Client) error {
 		token, err := client.CreateToken(cmd.Context(), args[0], api.Role(*role))
-		if err == nil {
-			fmt.Fprintln(cmd.OutOrStdout(), token)
+		if err != nil {
+			return err
 		}
-		return err
+		return printOnce(cmd, token, "wick token revoke "+args[0])
 	})
 }
 

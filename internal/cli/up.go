@@ -108,7 +108,7 @@ Such a cluster begins only with "wick found".`,
 				return err
 			}
 		}
-		systemOf(cmd.Context()).SurviveClosedPipes()
+		runOnUnattended(cmd)
 		return local.Up(cmd.Context(), cfg)
 	}
 	return cmd

@@ -24,10 +24,10 @@ func webhookCommand() *cobra.Command {
 
 func runAddWebhook(cmd *cobra.Command, args []string, client *api.Client) error {
 	added, err := client.AddWebhook(cmd.Context(), args[0], args[1])
-	if err == nil {
-		fmt.Fprintln(cmd.OutOrStdout(), added.Secret)
+	if err != nil {
+		return err
 	}
-	return err
+	return printOnce(cmd, added.Secret, "wick webhook remove "+args[0])
 }
 
 func runListWebhooks(cmd *cobra.Command, _ []string, client *api.Client) error {

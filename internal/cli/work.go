@@ -78,9 +78,8 @@ The worker reads the titles' sources itself, so it needs the members' mounts and
 		}
 		cfg.Token, cfg.Version = strings.TrimSpace(cfg.Token), buildVersion()
 		cfg.EncodeMemory, cfg.Encoders, cfg.FFmpeg = int64(shared.memory), shared.encoders, shared.ffmpeg
-		system := systemOf(cmd.Context())
-		system.SurviveClosedPipes()
-		return system.RunWorker(cmd.Context(), cfg)
+		runOnUnattended(cmd)
+		return systemOf(cmd.Context()).RunWorker(cmd.Context(), cfg)
 	}
 	return cmd
 }

@@ -203,7 +203,7 @@ type system struct{ *Process }
 
 func (system) Program() (string, error) { return Program, nil }
 
-func (system) SurviveClosedPipes() {}
+func (system) SurviveHangUps() {}
 
 func (s system) Launch(argv []string, log *os.File) (local.Process, error) {
 	return s.world.start(s.Process, argv, nil, log, log), nil
