@@ -69,6 +69,24 @@ Its certificate ends with it. A forced removal also rotates the signing keys, wh
 				adviseAfterRemoval(cmd, client, force)
 			}
 		}()
+		// An interrupted command may have removed some already. No drain would take them.
+		cluster, err := client.Cluster(cmd.Context())
+		if err != nil {
+			return err
+		}
+		for _, id := range slices.Clone(ids) {
+			if slices.ContainsFunc(cluster.Nodes, func(n api.Node) bool { return n.ID == id }) {
+				continue
+			}
+			if err := client.RemoveNode(cmd.Context(), id, force); err != nil {
+				return err
+			}
+			fmt.Fprintf(cmd.OutOrStdout(), "Removed %s.\n", id)
+			ids = slices.DeleteFunc(ids, func(other string) bool { return other == id })
+		}
+		if len(ids) == 0 {
+			return nil
+		}
 		// A copy that was on its way as the drain ended holds up the removal for another round.
 		var refused error // in the round before
 		for round := 1; ; round++ {
