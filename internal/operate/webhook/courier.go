@@ -32,6 +32,8 @@ const (
 	settingsPerCommit = 8
 	firstRetry        = time.Second
 	lastRetry         = time.Minute
+	// retellAfter spaces the commits that give a failing hook another reason.
+	retellAfter = 5 * time.Second
 )
 
 // Config is what the sender needs of its node.
@@ -126,7 +128,10 @@ type courier struct {
 	// A subject may be listed twice, be pending, or be delivered already.
 	lines   [lineCount][]subject
 	retries map[subject]retry
-	trouble string // as the ledger has it
+
+	lastFailure  error
+	trouble      string    // as the ledger has it
+	troubleSaved time.Time // by this courier
 }
 
 // The lines in which subjects wait, in the order that they are served. Takedowns go first, since a purge may hang on
@@ -146,7 +151,6 @@ var errDeposed = errors.New("this node is no longer the coordinator")
 type retry struct {
 	at      time.Time // zero once it is listed again
 	pause   time.Duration
-	err     error
 	version uint64 // of its fact
 }
 
@@ -339,7 +343,8 @@ func (c *courier) noteAttempt(s subject, err error) {
 	c.unconfirmed[s] = c.told.get(s).Serial
 	if err != nil {
 		pause := min(max(2*c.retries[s].pause, firstRetry), lastRetry)
-		c.retries[s] = retry{time.Now().Add(pause), pause, err, c.told.get(s).Version}
+		c.retries[s] = retry{time.Now().Add(pause), pause, c.told.get(s).Version}
+		c.lastFailure = err
 		return
 	}
 	sent := c.told.get(s)
@@ -351,13 +356,14 @@ func (c *courier) noteAttempt(s subject, err error) {
 // save commits what the receiver was told, and whether it is in trouble.
 func (c *courier) save(ctx context.Context) error {
 	settings := c.told.takeUnsaved()
-	trouble := ""
-	for _, r := range c.retries {
-		trouble = cmp.Or(c.trouble, r.err.Error())
-		break
+	trouble := c.trouble
+	if len(c.retries) == 0 {
+		trouble = ""
+	} else if trouble == "" || time.Since(c.troubleSaved) >= retellAfter {
+		trouble = c.lastFailure.Error()
 	}
 	if trouble != c.trouble {
-		c.trouble = trouble
+		c.trouble, c.troubleSaved = trouble, time.Now()
 		settings = append(settings, ledger.Setting{Name: c.hook.stateName("trouble"), Value: []byte(trouble)})
 		if trouble != "" {
 			c.Log.Warn("a webhook fails, and is tried again", "webhook", c.hook.Name, "error", trouble)

@@ -43,6 +43,7 @@ func newFact(kind string, data api.EventData, decided member.LogIndex) fact {
 type titles struct {
 	ledger *ledger.Ledger
 	facts  factTree
+	now    func() time.Time
 
 	changes catalogChanges
 	lost    lostTitles
@@ -51,14 +52,18 @@ type titles struct {
 	faults  map[media.TitleID]string
 	dates   map[media.TitleID]media.Date // of each title, the next
 	soonest media.Date                   // none of those is earlier
+	passed  media.Date                   // the latest date that any fact takes to be over
 }
 
 func newTitles(l *ledger.Ledger) *titles {
-	return &titles{ledger: l, changes: catalogChanges{ledger: l}, facts: newFactTree(), dates: map[media.TitleID]media.Date{}}
+	return &titles{ledger: l, now: time.Now, changes: catalogChanges{ledger: l}, facts: newFactTree(), dates: map[media.TitleID]media.Date{}}
 }
 
 // refresh brings the facts up to date, and lists those that are new. After an error it must not be used again.
 func (t *titles) refresh() (changed []subject, _ error) {
+	if media.DateOf(t.now()) < t.passed { // the clock was set back
+		t.passed, t.changes.walked = 0, false
+	}
 	ids, err := t.changes.next()
 	if err != nil {
 		return nil, err
@@ -152,7 +157,7 @@ func (t *titles) changedFaults() (ids []media.TitleID) {
 }
 
 func (t *titles) passedDates() (ids []media.TitleID) {
-	now := media.DateOf(time.Now())
+	now := media.DateOf(t.now())
 	if now < t.soonest {
 		return nil
 	}
@@ -167,8 +172,15 @@ func (t *titles) passedDates() (ids []media.TitleID) {
 	return ids
 }
 
-func (t *titles) noteNextDate(title *media.Title, now time.Time) {
-	ahead := slices.DeleteFunc([]media.Date{title.From, title.Until}, func(date media.Date) bool { return date <= media.DateOf(now) })
+func (t *titles) noteDates(title *media.Title, now time.Time) {
+	var ahead []media.Date
+	for _, date := range []media.Date{title.From, title.Until} {
+		if date > media.DateOf(now) {
+			ahead = append(ahead, date)
+		} else {
+			t.passed = max(t.passed, date)
+		}
+	}
 	if len(ahead) > 0 {
 		t.dates[title.ID.Base()] = slices.Min(ahead)
 		t.soonest = min(t.soonest, slices.Min(ahead))
@@ -213,8 +225,8 @@ func (t *titles) read(id media.TitleID) (map[subject]fact, error) {
 		}
 		title = held
 	}
-	now := time.Now()
-	t.noteNextDate(title, now)
+	now := t.now()
+	t.noteDates(title, now)
 
 	facts := map[subject]fact{}
 	data := api.EventData{ID: id, Revision: title.ID.Revision()}
