@@ -39,13 +39,14 @@ func (c *Cluster) AwaitIdleEncoders() {
 func (c *Cluster) awaitIdleEncodersOr(giveUp func() bool) {
 	c.t.Helper()
 	const program = "wick-encoder"
+	hardlyRan := func(now, last float64) bool { return now-last < 0.05 } // an idle one wakes now and then too
 	last, since := cpuOfChildren(program, c.Nodes...), time.Now()
 	Await(c.t, "the encoders are idle", func() bool {
 		if giveUp() {
 			return true
 		}
 		time.Sleep(200 * time.Millisecond) // since a look at every process takes CPU from them
-		if now := cpuOfChildren(program, c.Nodes...); !maps.Equal(now, last) {
+		if now := cpuOfChildren(program, c.Nodes...); !maps.EqualFunc(now, last, hardlyRan) {
 			last, since = now, time.Now()
 		}
 		return time.Since(since) > 2*time.Second
