@@ -47,11 +47,11 @@ This one went through the second trial's fixes, which all held, and then their n
 |---|---|---|
 | A title's dates were narrowed, it was deleted, and an export from before was imported with `--undelete`. | The old row has dates, so the undeletion did not ask. The deleted title has none, so the row widened nothing. | The export is held against the dates that the deletion noted: `TestAnOldExportWidensNoDateOfTheTitleThatItUndeletes`. |
 | An export went into another cluster without its columns of dates, and the end was still to come, or `wick_state` was gone too. | Only the words `embargoed` and `expired` counted. | So does a date in `wick_dates`: `TestAnExportKeepsTheDatesThatOnlyItsWickDatesHas`. |
-| A cluster was copied by its backup, and the library was imported from another mount. A deleted film's file was still in it. | A listing's row is not passed over for its own id, whose tombstone usually refuses it. The copy has only the notes. | With no tombstone and no restriction waiting, the row is passed over: `TestAListingAirsNoFilmThatARestoredClusterHadDeleted`. |
+| A cluster was copied by its backup, and the library was imported from another mount. A deleted film's file was still in it. | A listing's row is not passed over for its own id, whose tombstone usually refuses it. The copy has only the notes. | With no tombstone and no restriction waiting, the row is passed over. It is now refused, as in the first cluster: `TestNoImportAirsAFilmThatARestoredClusterHadDeleted`. |
 
 In its old place that file was passed over already, but was said to have changed. So was each restricted title's file after a recovery with no backup. The note now gives the true cause, and the row that brings the title back.
 
-The other three still air, and the manual says so. An operator's own row, or an old export's, lifts [another cluster's deletion](one-merge.md): the notes don't say whether a title was deleted or lost, and a lost one's row must go in. And `--undelete` without `--stage` airs a title that was only ever staged, as it does a withdrawn one.
+The other three were mended later. An operator's own row, or an old export's, [lifted another cluster's deletion](bugs/catalogue/a-row-lifted-another-clusters-deletion.md). And `--undelete` without `--stage` [aired a title that was only ever staged](bugs/catalogue/an-undeletion-aired-a-staged-master.md).
 
 ## What still airs
 | what | attempts | why |

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
+	"github.com/wick-cluster/wick/internal/ledger/merge"
 	"github.com/wick-cluster/wick/internal/media"
 )
 
@@ -109,6 +110,8 @@ type TitleState struct {
 	HadSource bool // it is deleted, and was no stand-in
 	Decided   Decisions
 	Warm      bool // an operator has asked for it to be wholly saved
+	// Deleted says that only an undeletion may give it media. Another cluster's backup leaves a title so with no tombstone.
+	Deleted bool
 	// Ended says that an operator deleted the whole title in this ledger. Tombstones that were merged never prove that.
 	Ended bool
 	// Missing says that it has no revision, though nobody deleted it. See merge.Title.Missing.
@@ -166,13 +169,16 @@ func titleStateOf(db reader, id media.TitleID) (s TitleState, err error) {
 	if s.Current == nil && listed != firstListing && err == nil {
 		var title *titleView
 		title, err = readTitle(db, nil, id.Base())
-		s.Missing = title.Missing()
+		s.Missing, s.Deleted = title.Missing(), title.Access.Has(merge.Deleted)
 	}
 	for deleted := true; deleted && err == nil; { // a merge may have brought the tombstone of a later revision
 		deleted, err = isDeleted(db, s.Next)
 		if deleted {
 			s.Next = id.At(s.Next.Revision() + 1)
 		}
+	}
+	if s.Current == nil && s.Next != id.Base() && !s.Missing { // early releases left only tombstones
+		s.Deleted = true
 	}
 	return s, err
 }

@@ -22,9 +22,10 @@ type FileID struct {
 	Gone     bool   // an operator has said that it left its place for good
 	// Returns counts how often it had come back to that place. Notes are never erased, so the highest count holds.
 	Returns uint32
-	// A note that names no file has what restricted the title when it was deleted: removed tracks, and dates.
+	// A note that names no file has what restricted the title when it was deleted: removed tracks, dates, and staging.
 	Removed     Kinds
 	From, Until Date
+	Staged      bool
 }
 
 // A FileID is stored in the short form if that loses nothing, since earlier versions know no other.
@@ -41,6 +42,7 @@ type (
 		Returns                uint32
 		Removed                Kinds
 		From, Until            Date
+		Staged                 bool
 	}
 )
 
@@ -57,7 +59,7 @@ func (f FileID) MarshalCBOR() ([]byte, error) {
 	}
 	return cbor.Marshal(longFileID{
 		Place: f.Place, Samples: f.Samples, Digest: f.Digest, Location: f.Location, Gone: f.Gone, Returns: f.Returns,
-		Removed: f.Removed, From: f.From, Until: f.Until,
+		Removed: f.Removed, From: f.From, Until: f.Until, Staged: f.Staged,
 	})
 }
 
@@ -70,7 +72,7 @@ func (f *FileID) UnmarshalCBOR(data []byte) error {
 	}
 	var long longFileID
 	err := codec.Unmarshal(data, &long)
-	*f = FileID{long.Place, long.Samples, long.Digest, long.Location, long.Gone, long.Returns, long.Removed, long.From, long.Until}
+	*f = FileID{long.Place, long.Samples, long.Digest, long.Location, long.Gone, long.Returns, long.Removed, long.From, long.Until, long.Staged}
 	return err
 }
 

@@ -213,7 +213,7 @@ func (r *Import) decide(c *change, f *finding, titleState *ledger.TitleState) er
 		return errNoStandIns
 	case old != nil && !r.Replace:
 		return fmt.Errorf("the import would change %s, and a title's media can't change: make it a new revision with --replace, or give it a new id", difference)
-	case old == nil && next != f.ID && !r.Undelete && !titleState.Missing:
+	case titleState.Deleted && !r.Undelete:
 		return errDeleted
 	case f.plan == nil:
 		return errMeanwhile
@@ -221,13 +221,13 @@ func (r *Import) decide(c *change, f *finding, titleState *ledger.TitleState) er
 	if next.Revision() == 0 {
 		return fmt.Errorf("it has had all of its %d revisions: give it a new id", media.MaxRevision)
 	}
-	if old == nil && next != f.ID && !titleState.Missing {
-		if err := r.checkDatesOfDeleted(f.Row, title.Availability); err != nil {
+	if titleState.Deleted {
+		if err := r.checkUndeletion(f.Row, title.Availability); err != nil {
 			return err
 		}
 	}
 	title.ID = next
-	notes, err := r.planRevision(&title, f, old)
+	notes, err := r.planRevision(&title, f, old, titleState.Deleted)
 	if err != nil {
 		return err
 	}
@@ -241,7 +241,7 @@ func (r *Import) decide(c *change, f *finding, titleState *ledger.TitleState) er
 	case old != nil:
 		c.action = cmp.Or(c.action, fmt.Sprintf("replace the media of %q", f.ID))
 		r.add(c, &c.Replaced, edit, next)
-	case titleState.Next != f.ID && !titleState.Missing:
+	case titleState.Deleted:
 		c.action = cmp.Or(c.action, fmt.Sprintf("undelete %q", f.ID))
 		r.add(c, &c.Added, edit, next)
 	default:

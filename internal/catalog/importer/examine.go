@@ -121,7 +121,7 @@ func (r *Import) glance(ctx context.Context, f *finding) error {
 		return ownError{err}
 	}
 	sample, isSampled := r.survey.samples[location]
-	if !r.mayRevise(f.ID, &titleStates[0]) || sample.err != nil {
+	if !r.mayRevise(&titleStates[0]) || sample.err != nil {
 		return r.look(ctx, f)
 	}
 	if _, err := r.profileFor(f.Row, optionsOf(titleStates[0].Current).Profile); err != nil {
@@ -135,11 +135,11 @@ func (r *Import) glance(ctx context.Context, f *finding) error {
 }
 
 // mayRevise reports whether the import may give an id a new revision, or its first.
-func (r *Import) mayRevise(id media.TitleID, titleState *ledger.TitleState) bool {
+func (r *Import) mayRevise(titleState *ledger.TitleState) bool {
 	if titleState.Current != nil {
 		return r.Replace
 	}
-	return titleState.Next == id || titleState.Missing || r.Undelete
+	return !titleState.Deleted || r.Undelete
 }
 
 // look probes a source only if it may become a new revision.
@@ -167,7 +167,7 @@ func (r *Import) lookAtFile(ctx context.Context, f *finding) error {
 	if err := errors.Join(stateErr, err); err != nil {
 		return ownError{err}
 	}
-	f.isNew = state.Current == nil && state.Next == f.ID
+	f.isNew = state.Current == nil && state.Next == f.ID && !state.Deleted
 	old := state.Current
 	if old != nil && old.Plan.Source != nil {
 		if r.onlyProfile {
@@ -194,7 +194,7 @@ func (r *Import) lookAtFile(ctx context.Context, f *finding) error {
 	if err != nil {
 		return err
 	}
-	if !r.mayRevise(f.ID, &state) {
+	if !r.mayRevise(&state) {
 		if f.same == nil {
 			return r.lookForOwner(ctx, f, options)
 		}

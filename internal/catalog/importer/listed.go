@@ -96,13 +96,13 @@ func (r *Import) passOver(ctx context.Context, f *finding, file *media.Source) e
 }
 
 // passOverForgotten passes over a file that the row's own id once had, if the ledger has nothing else that would keep
-// it off the air. Another cluster's backup leaves a title that it had deleted so: with notes, but with no tombstone.
+// it off the air. A lost ledger leaves a title that was once restricted so: with notes, but with no decision.
 func (r *Import) passOverForgotten(f *finding, file *media.Source) error {
 	state, err := r.Ledger.TitleState(f.ID)
 	if err != nil {
 		return ownError{err}
 	}
-	if state.Next != f.ID || state.Availability != (media.Availability{}) {
+	if state.Deleted || state.Next != f.ID || state.Availability != (media.Availability{}) {
 		return nil
 	}
 	files, err := r.Ledger.FilesOf(f.ID)
@@ -174,7 +174,7 @@ func (r *Import) notePassed(c *change, f *finding, state *ledger.TitleState) err
 		}
 	case !f.passed.isComing && len(owner.Revisions) == 0:
 		note = fmt.Sprintf("%q is passed over: it was a file of title %s, which was deleted, or lost with a ledger.", file, owner.ID)
-		if owner.ID == f.ID { // so the id has no tombstone, and needs no --undelete
+		if owner.ID == f.ID { // so the id is not deleted, and needs no --undelete
 			note += fmt.Sprintf(" To bring it back, %s.", howToImport(f.ID, file))
 		}
 	case f.passed.wasKnown, f.isReadBy(owner.Live):

@@ -45,7 +45,7 @@ func (r *Import) checkPlaceEarly(ctx context.Context) error {
 				action = fmt.Sprintf("replace the media of %q", rows[i].ID)
 			case known && r.Replace:
 				r.mayLackPlace = true
-			case !known && titleState.Next != rows[i].ID && r.Undelete:
+			case titleState.Deleted && r.Undelete:
 				action = fmt.Sprintf("undelete %q", rows[i].ID)
 			}
 			if action != "" {

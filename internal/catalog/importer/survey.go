@@ -105,7 +105,7 @@ func (r *Import) rowsToSample() (rows, contested []*catalog.Row, _ error) {
 			if row.Listed || r.availabilityAfter(row, state) != (media.Availability{}) {
 				contested = append(contested, row)
 			}
-			if row.Listed && state.Current == nil && state.Next == row.ID {
+			if row.Listed && state.Current == nil && state.Next == row.ID && !state.Deleted {
 				if err := r.notePlace(row.ID, location); err != nil {
 					return nil, nil, err
 				}

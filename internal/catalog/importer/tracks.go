@@ -18,7 +18,7 @@ import (
 )
 
 // planRevision gives a new revision the row's media, with every track of the old one that is unchanged.
-func (r *Import) planRevision(revision *media.Title, f *finding, old *media.Title) (notes []string, err error) {
+func (r *Import) planRevision(revision *media.Title, f *finding, old *media.Title, wasDeleted bool) (notes []string, err error) {
 	revision.Plan = *f.plan
 	if old != nil && f.plan.Source != nil {
 		revision.Plan, notes, err = revise.Replace(old, *f.plan, f.evidence(old, r.Reencode))
@@ -29,7 +29,8 @@ func (r *Import) planRevision(revision *media.Title, f *finding, old *media.Titl
 			return nil, err
 		}
 	}
-	isUndeletion := old == nil && revision.ID.Revision() > 1 && r.Undelete
+	hadRevisions := old == nil && revision.ID.Revision() > 1
+	isUndeletion := wasDeleted || hadRevisions && r.Undelete
 	if isUndeletion && f.plan.Source != nil {
 		title, err := r.Ledger.FilesOf(f.ID)
 		if removed := (owners.Owner{TitleFiles: title}).RemovedBeforeDeletion(); removed != 0 && err == nil {

@@ -1,6 +1,7 @@
 package importer
 
 import (
+	"errors"
 	"fmt"
 	"time"
 
@@ -9,10 +10,12 @@ import (
 	"github.com/wick-cluster/wick/internal/media"
 )
 
-// checkDatesOfDeleted refuses a row that brings a title back and is silent on a date that the title had, or is from
-// an export that is older than that date. A deletion lifts the dates, so to delete a title and import it afresh would
-// otherwise air it before its embargo or after its end.
-func (r *Import) checkDatesOfDeleted(row *catalog.Row, willHave media.Availability) error {
+var errWasStaged = errors.New(`it had a staged revision when it was deleted, and this row may have that: add --stage, and air it with "wick catalog promote"`)
+
+// checkUndeletion refuses a row that brings a title back and is silent on its staging or on a date that it had, or is
+// from an export that is older than that date. A deletion lifts both, so to delete a title and import it afresh would
+// otherwise air it before its promotion, before its embargo or after its end.
+func (r *Import) checkUndeletion(row *catalog.Row, willHave media.Availability) error {
 	files, err := r.Ledger.FilesOf(row.ID)
 	if err != nil {
 		return err
@@ -20,8 +23,11 @@ func (r *Import) checkDatesOfDeleted(row *catalog.Row, willHave media.Availabili
 	ask := func(column string, date media.Date) error {
 		return fmt.Errorf(`it was deleted with %s %s: import a row that has a date in that column, or "none"`, column, date.Time().Format(time.RFC3339Nano))
 	}
-	from, until := owners.Owner{TitleFiles: files}.DatesBeforeDeletion()
+	title := owners.Owner{TitleFiles: files}
+	from, until := title.DatesBeforeDeletion()
 	switch {
+	case title.StagedBeforeDeletion() && !r.Stage:
+		return errWasStaged
 	case from > media.DateOf(time.Now()) && row.From == nil && willHave.From == 0:
 		return ask("available_from", from)
 	case until != 0 && row.Until == nil && willHave.Until == 0:

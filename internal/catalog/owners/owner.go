@@ -48,6 +48,11 @@ func (o Owner) RemovedBeforeDeletion() (kinds media.Kinds) {
 	return kinds
 }
 
+// StagedBeforeDeletion reports whether the title had a staged revision at any of its deletions.
+func (o Owner) StagedBeforeDeletion() bool {
+	return slices.ContainsFunc(o.Restricted, func(note media.FileID) bool { return note.Staged })
+}
+
 // DatesBeforeDeletion gives the latest start and the earliest end that the title had at any of its deletions.
 func (o Owner) DatesBeforeDeletion() (from, until media.Date) {
 	for _, note := range o.Restricted {

@@ -92,22 +92,72 @@ func TestAnOldExportWidensNoDateOfTheTitleThatItUndeletes(t *testing.T) {
 	}
 }
 
-func TestAListingAirsNoFilmThatARestoredClusterHadDeleted(t *testing.T) {
+func TestNoImportAirsAFilmThatARestoredClusterHadDeleted(t *testing.T) {
 	first := newShelf(t, map[string]string{"/library/a.mp4": "film"})
 	first.must(api.Catalog{}, first.scan("/library/"))
+	export := first.export(t)
+	restrictions["deleted"](first, "a", "")
+	backup := first.backUp(t)
+
+	second := newShelf(t, first.files)
+	second.restores(t, backup)
+	second.copyAll("/library/", "/mirror/")
+	for _, rows := range []string{sourceRow("a", "/mirror/a.mp4"), export, second.scan("/library/"), second.scan("/mirror/"), "id,duration\na,10\n"} {
+		_, err := second.try(api.Catalog{}, rows)
+		requireRefusal(t, err, http.StatusConflict, "it was deleted")
+		require.Empty(t, second.onAir())
+	}
+	second.must(api.Catalog{Undelete: true}, second.scan("/mirror/"))
+	second.restores(t, backup)
+	require.Equal(t, map[string]string{"a": "film"}, second.onAir())
+}
+
+func TestAnUndeletionInARestoredClusterAsksWhatItWouldInTheFirst(t *testing.T) {
+	const header = "id,source,available_until\n"
+	first := newShelf(t, map[string]string{"/library/a.mp4": "film", "/library/a.de.srt": "text"})
+	first.must(api.Catalog{}, header+"a,/library/a.mp4,1999-01-01\n")
+	_, err := first.client.RemoveTrack(t.Context(), "a", "de")
+	require.NoError(t, err)
 	restrictions["deleted"](first, "a", "")
 
 	second := newShelf(t, first.files)
 	second.restores(t, first.backUp(t))
-	second.copyAll("/library/", "/mirror/")
-	for _, folder := range []string{"/library/", "/mirror/"} {
-		notes := second.must(api.Catalog{}, second.scan(folder)).Notes
-		require.Empty(t, second.onAir())
-		require.Len(t, notes, 1)
-		require.Contains(t, notes[0], `deleted, or lost with a ledger. To bring it back, import the row "a,`+folder+`a.mp4"`)
+	for until, cause := range map[string]string{"": "deleted with available_until", "none": "You removed a track"} {
+		_, err := second.try(api.Catalog{Undelete: true}, header+"a,/library/a.mp4,"+until+"\n")
+		requireRefusal(t, err, http.StatusConflict, cause)
 	}
-	second.must(api.Catalog{}, sourceRow("a", "/mirror/a.mp4"))
-	require.Equal(t, map[string]string{"a": "film"}, second.onAir())
+}
+
+func TestAnUndeletionAirsNoStagedMaster(t *testing.T) {
+	for _, hadAired := range []bool{false, true} {
+		lost := newShelf(t, map[string]string{"/library/a.mp4": "film", "/incoming/a.mp4": "draft"})
+		if hadAired {
+			lost.must(api.Catalog{}, sourceRow("a", "/library/a.mp4"))
+		}
+		row := sourceRow("a", "/incoming/a.mp4")
+		lost.must(api.Catalog{Stage: true}, row)
+		restrictions["deleted"](lost, "a", "")
+		recovered, copied := newShelf(t, lost.files), newShelf(t, lost.files)
+		recovered.returnsWith(t, lost.takeNote(t))
+		copied.restores(t, lost.backUp(t))
+		for _, s := range []*shelf{lost, recovered, copied} {
+			_, err := s.try(api.Catalog{Undelete: true}, row)
+			requireRefusal(t, err, http.StatusConflict, "add --stage")
+			s.must(api.Catalog{Undelete: true, Stage: true}, row)
+			require.Empty(t, s.onAir())
+		}
+		require.NoError(t, copied.client.Promote(t.Context(), []string{"a"}))
+		require.Equal(t, map[string]string{"a": "draft"}, copied.onAir())
+	}
+}
+
+func TestAnUndeletionDoesNotAskAboutAStagingThatIsOver(t *testing.T) {
+	s := newShelf(t, map[string]string{"/library/a.mp4": "film"})
+	s.must(api.Catalog{Stage: true}, sourceRow("a", "/library/a.mp4"))
+	require.NoError(t, s.client.Promote(t.Context(), []string{"a"}))
+	restrictions["deleted"](s, "a", "")
+	s.must(api.Catalog{Undelete: true}, sourceRow("a", "/library/a.mp4"))
+	require.Equal(t, map[string]string{"a": "film"}, s.onAir())
 }
 
 func TestAnUndeletionDoesNotAskAboutAnEmbargoThatIsOver(t *testing.T) {
