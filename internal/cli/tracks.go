@@ -112,7 +112,7 @@ func removeTrackCommand() *cobra.Command {
 // addAnswerFlags adds the flags that answer a refusal about new tracks.
 func addAnswerFlags(cmd *cobra.Command) (take, leave *[]string) {
 	take = cmd.Flags().StringSlice("take", nil, "the `CODE` of a new track that goes in; CODE=audio2 gives it that track's labels")
-	leave = cmd.Flags().StringSlice("leave", nil, "the `CODE` of a new track that stays out, as if it had been removed")
+	leave = cmd.Flags().StringSlice("leave", nil, "the `CODE` of a new track that stays out, as if it had been removed, or of one that the title may lose")
 	return take, leave
 }
 

@@ -152,7 +152,7 @@ func TestPreparingTitles(t *testing.T) {
 	s.follow("titles/prepared.md")
 	s.makeVideo("studio/regatta.mov", "teal", 24)
 	s.follow("titles/masters.md")
-	s.makeVideo("incoming/harbour-v2.mp4", "navy", 4)
+	s.makeVideo("incoming/harbour-v2.mp4", "navy", 12)
 	s.follow("titles/previews.md")
 	s.follow("start/concepts.md")
 	s.follow("titles/drm.md")

@@ -271,7 +271,7 @@ func (f *finding) sawSourceOf(revision *media.Title) bool {
 
 // livingOf gives the revisions of a row's title, if the row has shown where some of their files are.
 func (r *Import) livingOf(f *finding) ([]*media.Title, error) {
-	if len(f.sightings.found) == 0 {
+	if len(f.sightings.found)+len(f.leftBehind) == 0 {
 		return nil, nil
 	}
 	files, err := r.Ledger.FilesOf(f.ID)

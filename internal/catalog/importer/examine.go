@@ -35,6 +35,10 @@ type finding struct {
 	notes  []string
 	// added has a new probe of each file that an operator added to the title, if those are to be planned again.
 	added []media.Plan
+	// deleted has the locations of the title's sidecars and dubs that an operator has deleted.
+	deleted []string
+	// leftBehind has a probe of each of those that a new master lacks, and that can still be read.
+	leftBehind []media.Plan
 	// answers say which new tracks to take, and notesIfSame what stays out of a title that gets no new revision.
 	answers     revise.Answers
 	notesIfSame []string
@@ -203,18 +207,21 @@ func (r *Import) lookAtFile(ctx context.Context, f *finding) error {
 	if err := r.probe(ctx, f, options); err != nil || f.passed != nil {
 		return err
 	}
-	if err := checkUnread(f, old); err != nil {
-		return err
-	}
+	f.deleted = r.findDeleted(ctx, f, old)
 	if err := r.follow(ctx, f, old, files.Revisions); err != nil {
 		return err
 	}
 	f.answers = r.answersFor(f.Row)
 	probesAgain := r.Reencode || f.redoesFiles(old)
 	if old != nil && probesAgain {
-		return r.probeAdded(ctx, f, old)
+		if err := r.probeAdded(ctx, f, old); err != nil {
+			return err
+		}
 	}
-	if f.same == nil || f.relaid || f.reprofiled || f.reprepared {
+	if old != nil && f.same == nil {
+		r.probeLeftBehind(ctx, f, old)
+	}
+	if probesAgain || f.same == nil || f.relaid || f.reprofiled || f.reprepared {
 		return nil
 	}
 	return r.compareSidecars(ctx, f, old)

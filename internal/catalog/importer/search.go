@@ -35,7 +35,7 @@ func (s search) run(ctx context.Context, living []*media.Title) (seen sightings,
 	for _, file := range filesOf(append([]*media.Title{s.base}, living...)) {
 		found, absent := s.find(ctx, file)
 		if len(found) == 0 && absent != nil && file.isDub && file.revision == s.base && s.hasMoved() && lack == nil {
-			lack = fmt.Errorf("its %s is not at the new place (%w): put it there too, or make a new revision with --replace", file.track, fromSources(absent))
+			lack = fmt.Errorf("its %s is not at the new place (%w): put it there too, or make a new revision with --replace and --leave", file.track, fromSources(absent))
 		}
 		seen.found = append(seen.found, found...)
 	}
@@ -181,7 +181,7 @@ func (r *Import) checkSidecars(ctx context.Context, revision *media.Title, at *m
 		}
 		err := r.Sources.CheckSidecars(ctx, &media.Title{ID: revision.ID, Plan: revision.Plan.OfFile(uint8(n)).Relocated(at)}, nil)
 		if errors.Is(err, encode.ErrSource) {
-			return fmt.Errorf("its subtitles are not at the new place (%w): put them there too, or make a new revision with --replace", err)
+			return fmt.Errorf("its subtitles are not at the new place (%w): put them there too, or make a new revision with --replace and --leave", err)
 		} else if err != nil {
 			return fromSources(err)
 		}

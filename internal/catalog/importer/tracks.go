@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -20,8 +21,11 @@ import (
 // planRevision gives a new revision the row's media, with every track of the old one that is unchanged.
 func (r *Import) planRevision(revision *media.Title, f *finding, old *media.Title, wasDeleted bool) (notes []string, err error) {
 	revision.Plan = *f.plan
+	if old != nil && f.plan.Source == nil && len(old.Plan.Files) > 0 {
+		return nil, errors.New(`it would lose the tracks that were added to it: remove them first, with "wick catalog track remove"`)
+	}
 	if old != nil && f.plan.Source != nil {
-		revision.Plan, notes, err = revise.Replace(old, *f.plan, f.evidence(old, r.Reencode))
+		revision.Plan, notes, err = f.replace(old, r.Reencode)
 		if err != nil && r.onlyProfile {
 			err = fmt.Errorf("import its row with --replace first: %w", err)
 		}
@@ -58,17 +62,18 @@ func (r *Import) answersFor(row *catalog.Row) revise.Answers {
 
 // evidence says how the row's source, which was probed, compares with the title's.
 func (f *finding) evidence(old *media.Title, reencode bool) revise.Evidence {
+	known := revise.Evidence{Reencode: reencode, Added: f.added, Answers: f.answers, Deleted: f.deleted, LeftBehind: f.leftBehind}
 	if f.comparedTo == old.ID {
-		return revise.Evidence{SameMaster: f.same != nil && !f.relaid, SameSidecars: f.sameSidecars, Reencode: reencode, Added: f.added, Answers: f.answers}
+		known.SameMaster, known.SameSidecars = f.same != nil && !f.relaid, f.sameSidecars
+	} else { // another import has made this revision meanwhile
+		known.SameMaster = old.Plan.Source != nil && old.Plan.Source.SameContent(f.plan.Source)
 	}
-	// Another import has made this revision meanwhile.
-	sameMaster := old.Plan.Source != nil && old.Plan.Source.SameContent(f.plan.Source)
-	return revise.Evidence{SameMaster: sameMaster, Reencode: reencode, Added: f.added, Answers: f.answers}
+	return known
 }
 
 // differenceOfTracks says why the row's source, which was probed, would not give the title just the tracks that it has.
 func (f *finding) differenceOfTracks(old *media.Title) (string, error) {
-	plan, notes, err := revise.Replace(old, *f.plan, f.evidence(old, false))
+	plan, notes, err := f.replace(old, false)
 	if err != nil || revise.Same(old, &plan) {
 		f.notesIfSame = notes
 		return "", err

@@ -81,7 +81,7 @@ func (d *dubbed) deliver(mixes, replies string) {
 		if d.title == nil {
 			return found, nil
 		}
-		plan, _, err := revise.Replace(d.title, found, revise.Evidence{SameMaster: true, Answers: answers})
+		plan, _, err := replaceLosing(d.title, found, revise.Evidence{SameMaster: true, Answers: answers})
 		return plan, err
 	})
 }
@@ -312,7 +312,7 @@ func TestTheRemovalsOfEarlierReleasesHold(t *testing.T) {
 
 	film := after(t, nil, probe(t, "/film.mkv", "a", "720p"))
 	film.Plan.Unwanted = []string{fmt.Sprintf("*.de.srt#\x00%d#", xxhash.Sum64String(".de.srt"))}
-	plan, _, err := revise.Replace(film, probe(t, "/film.mkv", "a", "720p", ".de.srt"), revise.Evidence{SameMaster: true})
+	plan, _, err := replaceLosing(film, probe(t, "/film.mkv", "a", "720p", ".de.srt"), revise.Evidence{SameMaster: true})
 	require.NoError(t, err)
 	assert.True(t, revise.Same(film, &plan))
 }

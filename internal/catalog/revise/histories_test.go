@@ -60,7 +60,7 @@ func (h *history) importFile() {
 		found := probe(h.t, "/film.mkv", "a", "720p")
 		_, err := found.Attach(new(h.dub(h.file)))
 		require.NoError(h.t, err)
-		plan, _, err := revise.Replace(h.title, found, revise.Evidence{SameMaster: true, Answers: answers})
+		plan, _, err := replaceLosing(h.title, found, revise.Evidence{SameMaster: true, Answers: answers})
 		return plan, err
 	})
 }

@@ -215,10 +215,10 @@ func (s *studio) replace(reencode bool) (isSame bool) {
 	if reencode && s.added.content != "" {
 		known.Added = []media.Plan{s.probeFile("/late/dubs.mka", s.added, nil, nil)}
 	}
-	plan, _, err := revise.Replace(s.title, s.probe(), known)
+	plan, _, err := replaceLosing(s.title, s.probe(), known)
 	if err != nil {
 		known.Answers = s.answer(err, s.files)
-		plan, _, err = revise.Replace(s.title, s.probe(), known)
+		plan, _, err = replaceLosing(s.title, s.probe(), known)
 	}
 	require.NoError(s.t, err)
 	isSame = revise.Same(s.title, &plan)

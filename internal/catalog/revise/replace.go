@@ -24,19 +24,25 @@ type Evidence struct {
 	// Added has a new probe of each of the AddedFiles, for a re-encode or unless the probe KeepsFiles.
 	Added   []media.Plan
 	Answers Answers
+	// LeftBehind has a probe of each file that a LossError has named as Keepable.
+	LeftBehind []media.Plan
+	// Deleted has the locations of the files that an operator has deleted from beside the master.
+	Deleted []string
 
-	takesNoFiles bool // the caller drops whatever is new beside the master, so nothing is asked of that
+	takesNoFiles bool // the caller keeps the files beside the master as they were, so nothing is asked of those
 	// removedBeforeDeletion has kinds of which any track may be a removed one.
 	removedBeforeDeletion media.Kinds
 }
 
-// Replace lists the tracks that a new probe gives a title. The notes name what it could not keep.
+// Replace lists the tracks that a new probe gives a title. It fails if a track would be lost unasked, and the
+// notes name the others that go.
 //
 // A file whose content is unchanged keeps its tracks as they were, even if a newer encoder would make others. So do
 // the files that an operator added, as long as the film keeps its length.
 func Replace(old *media.Title, probed media.Plan, known Evidence) (_ media.Plan, notes []string, _ error) {
 	was, found := listOf(old), listOfPlan(&probed)
-	r := replacement{was: was, found: found, onDisk: listOfPlan(&probed), next: &list{base: probed}}
+	r := replacement{was: was, found: found, onDisk: listOfPlan(&probed), next: &list{base: probed}, addedFit: addedStillFit(old, &probed)}
+	r.sameMaster = known.SameMaster || sameDigest(old.Plan.Source, probed.Source)
 	r.keepsNames = !known.Reencode && sameGrid(&old.Plan, &probed)
 	had, asked := recipe.OptionsOf(&old.Plan), recipe.OptionsOf(&probed)
 	sameOrders := had.Profile == asked.Profile && had.Preparation == asked.Preparation
@@ -67,18 +73,25 @@ func Replace(old *media.Title, probed media.Plan, known Evidence) (_ media.Plan,
 	} else {
 		r.take(nil, func(e entry) bool { return e.file == nil })
 	}
-	sameMaster := func() bool { return known.SameMaster || sameDigest(old.Plan.Source, probed.Source) }
-	if r.keepsNames && sameMaster() {
+	if r.keepsNames && r.sameMaster {
 		r.keepRungs()
 	}
 	for i := range probed.Files {
 		r.takeCompanion(&probed.Files[i])
 	}
-	notes = append(notes, r.keepAdded(addedStillFit(old, &probed))...)
+	r.keepAdded()
 	if known.Reencode || !r.keepsFiles {
 		if err := r.next.replanAdded(known.Added); err != nil {
 			return media.Plan{}, nil, err
 		}
+	}
+	if !known.takesNoFiles {
+		notes = r.keepLeftBehind(r.lost(d, known.Answers), known.LeftBehind)
+		gone, err := r.checkLosses(d, known)
+		if err != nil {
+			return media.Plan{}, nil, err
+		}
+		notes = append(notes, gone...)
 	}
 	r.yieldToNewDefault()
 	r.keepChosenDefaults()
@@ -122,7 +135,7 @@ func deliveryOf(old *media.Title, probed *media.Plan, sameMaster bool) *delivery
 	}
 	d.match()
 	for _, e := range d.earlier {
-		if e.isAdded() && !addedStillFit(old, probed) { // it goes with a note of its own, and its labels are not asked about
+		if e.isAdded() && !addedStillFit(old, probed) { // it is lost, and its labels are not asked about
 			e.isFound = true
 		}
 	}
@@ -183,7 +196,9 @@ type replacement struct {
 	was, found, next *list
 	onDisk           *list // found, with the tracks that are not wanted
 	keepsNames       bool
+	sameMaster       bool // perhaps with another layout
 	keepsFiles       bool // further files are trimmed and encoded as before
+	addedFit         bool // the film has kept its length
 }
 
 // keepsFileOf reports whether a found track's file goes on with its old recipe, which a newer encoder may part differently.
@@ -277,21 +292,16 @@ func (r *replacement) isTaken(name media.TitleID) bool {
 func fileName(s *media.Source) string { return path.Base(source.Redact(s.Location)) }
 
 // keepAdded goes on with the tracks that an operator added, if they still fit.
-func (r *replacement) keepAdded(fit bool) (notes []string) {
+func (r *replacement) keepAdded() {
 	for _, e := range r.was.tracks {
-		switch {
-		case !e.isAdded(), r.onDisk.corrects(r.was.originOf(e)):
+		if !e.isAdded() || !r.addedFit || r.onDisk.corrects(r.was.originOf(e)) {
 			continue
-		case !fit:
-			notes = append(notes, fmt.Sprintf("Track %s, which was added from %q, is left out: the film's length has changed. Add it again if it still fits.",
-				e.Rendition, fileName(&e.file.Source)))
-			continue
-		case !r.keepsNames:
+		}
+		if !r.keepsNames {
 			e.ID = ""
 		}
 		r.next.tracks = append(r.next.tracks, e)
 	}
-	return notes
 }
 
 // yieldToNewDefault has kept audio give way to a new dub that the probe made the default, as it does beside a silent film.

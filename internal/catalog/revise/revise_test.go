@@ -75,12 +75,12 @@ func add(title *media.Title, probed *media.Plan, given revise.Labels) (media.Pla
 
 // takingAll answers that every new track is wanted.
 func takingAll(t require.TestingT, title *media.Title, probed media.Plan, known revise.Evidence) (media.Plan, []string) {
-	plan, notes, err := revise.Replace(title, probed, known)
+	plan, notes, err := replaceLosing(title, probed, known)
 	if err != nil {
 		for _, line := range askedTrack.FindAllStringSubmatch(err.Error(), -1) {
 			known.Answers.Take = append(known.Answers.Take, line[1])
 		}
-		plan, notes, err = revise.Replace(title, probed, known)
+		plan, notes, err = replaceLosing(title, probed, known)
 	}
 	require.NoError(t, err)
 	return plan, notes
@@ -119,11 +119,13 @@ func TestAnAddedTrackIsNamedAsLeftOutOfAnotherCut(t *testing.T) {
 	for frames, want := range map[uint32]string{2: "720p audio1", 200: "720p"} {
 		other := probe(t, "/film.mkv", "b", "720p")
 		other.Frames += frames
-		plan, notes, err := revise.Replace(film, other, revise.Evidence{})
+		_, _, err = revise.Replace(film, other, revise.Evidence{})
+		assert.Equal(t, want == "720p", err != nil, "it goes only if the operator says so")
+		plan, notes, err := replaceLosing(film, other, revise.Evidence{})
 		require.NoError(t, err)
 		next := after(t, film, plan)
 		assert.Equal(t, want, renditions(next.Plan))
-		assert.Equal(t, want == "720p", strings.Contains(strings.Join(notes, " "), `"fr.wav", is left out`))
+		assert.Equal(t, want == "720p", strings.Contains(strings.Join(notes, " "), `("fr.wav") is left out`))
 		assert.NotContains(t, film.Names(), next.Names()[len(next.Names())-1], "its segments have other boundaries")
 	}
 }

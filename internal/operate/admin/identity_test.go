@@ -398,7 +398,7 @@ func TestTheLiveRevisionStaysWithItsSubtitles(t *testing.T) {
 	s := newShelf(t, map[string]string{"/old/a.mp4": "film", "/old/a.en.srt": "text", "/new/a.mp4": "film"})
 	s.must(api.Catalog{}, sourceRow("a", "/old/a.mp4"))
 	for range 2 {
-		s.must(api.Catalog{Stage: true}, sourceRow("a", "/new/a.mp4"))
+		s.mustLosing(api.Catalog{Stage: true}, sourceRow("a", "/new/a.mp4"))
 		require.NoError(t, s.CheckSidecars(t.Context(), s.filesOf("a").Live, nil))
 	}
 }

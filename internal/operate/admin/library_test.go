@@ -132,7 +132,7 @@ func TestASourceMovesOnlyWithItsSubtitles(t *testing.T) {
 	requireRefusal(t, err, http.StatusBadRequest, "no .en.srt")
 	require.Equal(t, "/library/film.mp4", f.mustTitle(t, "film").Source)
 	f.change(func() { f.build = "real/2" })
-	require.Equal(t, api.ImportResult{Replaced: 1}, f.importWith(t, api.Catalog{Replace: true}, bare))
+	require.Equal(t, api.ImportResult{Replaced: 1}, f.importWith(t, leaving(t, f, api.Catalog{Replace: true, Base: "/library"}, bare), bare))
 }
 
 func TestAnImportKeepsADigestThatCameWhileItRan(t *testing.T) {

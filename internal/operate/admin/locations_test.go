@@ -149,7 +149,7 @@ func (c *courier) step() string {
 	case step == "move the newest":
 		c.must(api.Catalog{}, sourceRow("a", c.deliver(newest)))
 	case step == "replace", step == "stage":
-		c.must(api.Catalog{Replace: true, Stage: step == "stage", Reencode: c.IntN(4) == 0}, sourceRow("a", c.deliver(other)))
+		c.mustLosing(api.Catalog{Replace: true, Stage: step == "stage", Reencode: c.IntN(4) == 0}, sourceRow("a", c.deliver(other)))
 	case step == "settle":
 		if title.Live.ID != title.Revisions[0].ID {
 			settle := []func(context.Context, []string) error{c.client.Promote, c.client.Discard}[c.IntN(2)]
@@ -203,7 +203,7 @@ func TestAFullListKeepsTheLocationThatEachRevisionWasImportedFrom(t *testing.T) 
 	for n := range 2 * media.MaxLocations {
 		location := fmt.Sprintf("/%d/a.mp4", n)
 		s.files[location] = "film"
-		s.must(api.Catalog{Replace: true}, sourceRow("a", location))
+		s.mustLosing(api.Catalog{Replace: true}, sourceRow("a", location))
 		require.Equal(t, location, s.mustTitle(t, "a").Source)
 	}
 	assert.Len(t, s.locationsOf("a"), media.MaxLocations)

@@ -1,20 +1,125 @@
 package admin
 
 import (
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"net/http"
+	"regexp"
+	"slices"
+	"strings"
 	"testing"
 
-	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
+	"github.com/wick-cluster/wick/internal/media"
 	"github.com/wick-cluster/wick/internal/operate/api"
 )
 
-// Such an order could outlast a return to snapshots, or hit a revision that a backup has on air.
-func TestNoRequestDeletesRevisionsThatTheLedgerCannotName(t *testing.T) {
-	for _, how := range []api.Catalog{{Replace: true}, {Stage: true}} {
-		f := newFollower(t)
-		f.mustImport(t, "id,duration\na,8\n")
-		f.importWith(t, how, "id,duration\na,12\n")
-		assert.Error(t, f.client.Delete(t.Context(), []string{"a~lost"}))
-		assert.Zero(t, f.leader.Deletions())
+var leaveFlag = regexp.MustCompile(`--leave (\w+)`)
+
+// leaving adds to an import the answers that let go of each track that its row would lose.
+func leaving(t *testing.T, f *follower, how api.Catalog, text string) api.Catalog {
+	trial := how
+	trial.CSV, trial.DryRun = []byte(text), true
+	if _, err := f.client.Import(t.Context(), trial, nil); err != nil {
+		for _, flag := range leaveFlag.FindAllStringSubmatch(err.Error(), -1) {
+			how.Leave = append(how.Leave, flag[1])
+		}
 	}
+	return how
+}
+
+func (s *shelf) mustLosing(how api.Catalog, text string) api.ImportResult {
+	return s.must(leaving(s.t, s.follower, how, text), text)
+}
+
+// endings lists the newest revision's tracks by how their files' names end, as in ".de.wav".
+func (s *shelf) endings(id string) (all []string) {
+	for _, track := range s.filesOf(id).Revisions[0].Plan.Listed[1:] {
+		all = append(all, "."+track.Language+map[media.Kind]string{media.Audio: ".wav", media.Subtitles: ".srt"}[track.Rendition.Kind()])
+	}
+	return all
+}
+
+func TestNoTrackLeavesATitleUnasked(t *testing.T) {
+	for seed := range uint64(20) {
+		random, stem := rand.New(rand.NewPCG(seed, 4)), "/0/film"
+		s := newShelf(t, map[string]string{stem + ".mp4": "film", stem + ".de.wav": "dub", stem + ".en.srt": "text"})
+		s.must(api.Catalog{}, sourceRow("a", stem+".mp4"))
+		for step := range 8 {
+			had, from := s.endings("a"), stem
+			if random.IntN(2) == 0 {
+				stem = fmt.Sprintf("/%d/v%d", random.IntN(2), step)
+				s.rename(from+".", stem+".")
+			}
+			var delivered []string
+			for _, ending := range []string{".mp4", ".de.wav", ".fr.wav", ".en.srt", ".it.srt"} {
+				switch choice := random.IntN(4); {
+				case choice == 0 && ending != ".mp4":
+					delete(s.files, stem+ending)
+				case choice == 1:
+					s.files[stem+ending] = fmt.Sprint(ending, step)
+				}
+				if s.files[stem+ending] != "" && ending != ".mp4" {
+					delivered = append(delivered, ending)
+				}
+			}
+			lacking := slices.DeleteFunc(slices.Clone(had), func(ending string) bool { return slices.Contains(delivered, ending) })
+			how, row := api.Catalog{Replace: true, Stage: random.IntN(6) == 0, Reencode: random.IntN(4) == 0}, sourceRow("a", stem+".mp4")
+			if stem != from && len(lacking) > 0 { // in place, to delete a file is to ask
+				_, err := s.try(how, row)
+				for _, ending := range lacking {
+					requireRefusal(t, err, http.StatusConflict, fmt.Sprintf("put its file at %q", stem+ending))
+				}
+				require.Len(t, leaveFlag.FindAllString(err.Error(), -1), len(lacking))
+				require.Equal(t, had, s.endings("a"))
+				how = leaving(t, s.follower, how, row)
+			}
+			told := fmt.Sprint(s.must(how, row).Taken)
+			require.ElementsMatch(t, delivered, s.endings("a"), "seed %d: %v", seed, slices.Sorted(maps.Keys(s.files)))
+			for _, ending := range lacking {
+				require.Contains(t, told, ending)
+			}
+			require.Equal(t, len(lacking), strings.Count(told, "is left out"))
+			if how.Stage && s.filesOf("a").Revisions[0].Held != "" {
+				require.NoError(t, s.client.Promote(t.Context(), []string{"a"}))
+			}
+		}
+	}
+}
+
+func TestACorrectedMasterKeepsTheFilesThatItLeavesBehind(t *testing.T) {
+	for _, how := range []api.Catalog{{Replace: true}, {Stage: true}, {Replace: true, Reencode: true}} {
+		s := newShelf(t, map[string]string{
+			"/films/a.mp4": "film", "/films/a.de.wav": "dub", "/films/a.fr.wav": "unwanted", "/films/a.en.srt": "text", "/films/a.it.srt": "old",
+			"/incoming/v2.mp4": "corrected", "/incoming/v2.it.srt": "new", "/moved/a.mp4": "film",
+		})
+		s.must(api.Catalog{}, sourceRow("a", "/films/a.mp4"))
+		_, err := s.client.RemoveTrack(t.Context(), "a", "fr")
+		require.NoError(t, err)
+		_, err = s.try(how, sourceRow("a", "/moved/a.mp4"))
+		requireRefusal(t, err, http.StatusConflict, "would lose")
+
+		row := sourceRow("a", "/incoming/v2.mp4")
+		s.files["/films/a.en.srt"] = "another text"
+		_, err = s.try(how, row)
+		requireRefusal(t, err, http.StatusConflict, `put its file at "/incoming/v2.en.srt"`)
+		s.files["/films/a.en.srt"] = "text"
+		require.Contains(t, fmt.Sprint(s.must(how, row).Taken), `Kept "/films/a.de.wav"`)
+		require.ElementsMatch(t, []string{".de.wav", ".en.srt", ".it.srt"}, s.endings("a"))
+		require.Empty(t, s.lostTracks("a"))
+
+		s.files["/incoming/v2.de.wav"], s.files["/incoming/v2.en.srt"] = "dub", "text"
+		require.Zero(t, s.must(api.Catalog{Replace: true}, row).Replaced, "their copies are not taken twice")
+	}
+}
+
+func TestAStandInOfAnotherLengthLosesNoAddedTrack(t *testing.T) {
+	s := newShelf(t, map[string]string{"/late/a.wav": "dub"})
+	s.must(api.Catalog{}, "id,duration\na,60\n")
+	_, err := s.client.AddTrack(t.Context(), "a", api.NewTrack{Source: "/late/a.wav", TrackLabels: api.TrackLabels{Language: new("fr")}})
+	require.NoError(t, err)
+	_, err = s.try(api.Catalog{Replace: true}, "id,duration\na,90\n")
+	requireRefusal(t, err, http.StatusConflict, "would lose the tracks that were added")
 }

@@ -30,7 +30,7 @@ func TestRemovedSoundThatIsSavedOverAWantedDubStaysOutUntilThatIsPutRight(t *tes
 	_, err := s.client.AddTrack(t.Context(), "a", api.NewTrack{Source: french, TrackLabels: api.TrackLabels{Language: new("fr")}})
 	require.NoError(t, err)
 	s.files[french] = "first"
-	assert.Contains(t, fmt.Sprint(s.must(api.Catalog{Replace: true}, row).Taken), `Left out "a.fr.wav", stream 0, fr: you removed a track with the same content`)
+	assert.Contains(t, fmt.Sprint(s.mustLosing(api.Catalog{Replace: true}, row).Taken), `Left out "a.fr.wav", stream 0, fr: you removed a track with the same content`)
 	require.Len(t, s.filesOf("a").Live.Plan.Listed, 1)
 
 	s.files[french] = "right"

@@ -3,6 +3,8 @@ package admin
 import (
 	"cmp"
 	"context"
+	"errors"
+	"io/fs"
 	"maps"
 	"path"
 	"slices"
@@ -27,9 +29,10 @@ import (
 // Film.LL.wav, Dubs/Film.LL.wav and Audio/LL/Film.wav, where LL is one of the shelfLanguages.
 type shelf struct {
 	*follower
-	t     *testing.T
-	files map[string]string
-	notes []string // of every probe
+	t      *testing.T
+	files  map[string]string
+	notes  []string // of every probe
+	banned string   // a location of which the store won't say whether it has a file
 
 	oldRecipe int // the version that probes give, if that is not the newest
 }
@@ -50,9 +53,12 @@ func dubPlaces(master, language string) []string {
 }
 
 func (s *shelf) record(location string) (media.Source, error) {
+	if location == s.banned {
+		return media.Source{}, errors.Join(encode.Fault("forbidden"), fs.ErrPermission)
+	}
 	content, exists := s.files[location]
 	if !exists {
-		return media.Source{}, encode.Fault("no such file")
+		return media.Source{}, errors.Join(encode.Fault("no such file"), fs.ErrNotExist)
 	}
 	return media.Source{Location: location, Fingerprint: "1," + content, Digest: []byte(content)}, nil
 }

@@ -19,12 +19,14 @@ func TestABanCostsAReplacedTitleNoTrack(t *testing.T) {
 		assert.Equal(t, 1, s.must(replace, row).Unchanged, "the title never had that file")
 
 		delete(s.files, banned)
+		s.banned = banned
 		for _, master := range []string{"film", "another edit"} {
 			s.files["/library/a.mp4"] = master
 			_, err := s.try(replace, row)
-			requireRefusal(t, err, http.StatusBadRequest, "would lose")
+			requireRefusal(t, err, http.StatusConflict, "would lose")
+			assert.ErrorContains(t, err, source.Unread)
 		}
-		s.notes = nil
+		s.notes, s.banned = nil, ""
 		assert.Zero(t, s.must(replace, row).Unchanged, "the file is truly gone")
 	}
 }

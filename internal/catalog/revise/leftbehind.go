@@ -1,0 +1,74 @@
+package revise
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/wick-cluster/wick/internal/media"
+	"github.com/wick-cluster/wick/internal/source"
+)
+
+// A corrected master often comes alone, in another folder or under another name. The sidecars and dubs that it leaves
+// behind go on as added tracks, on the same terms as those: the film must keep its length.
+
+// mayKeep reports whether a lost track's file could serve from where it lies. If the same master has only moved, its
+// operator is about to erase the old place. If the master has not moved, the probe has passed over the file.
+func (r *replacement) mayKeep(c choice) bool {
+	isCorrection := r.was.master() != r.onDisk.master() && !r.sameMaster
+	return isCorrection && r.addedFit && r.was.isBeside(c.entry)
+}
+
+// keepLeftBehind lists the lost tracks that new probes of their files still have. The notes name those files.
+func (r *replacement) keepLeftBehind(lost []choice, probes []media.Plan) (notes []string) {
+	for i := range probes {
+		found := listOfPlan(&probes[i])
+		file := &media.File{Build: found.base.Build, Source: *found.base.Source, Added: true}
+		for _, track := range found.base.Listed {
+			next := entry{track, file}
+			old, isLost := r.formerSelf(next, lost)
+			if !isLost {
+				continue
+			}
+			next.Nth = uint8(next.InRecipe().Number() + 1)
+			next.Rendition, next.Labelled, next.OwnTag = old.Rendition, true, new(ownTag(old.Track))
+			labelsOf(old.Track).putOn(&next.Track)
+			r.next.tracks = append(r.next.tracks, next)
+			note := fmt.Sprintf("Kept %q, which the new master lacks, as an added file: keep it where it is.", source.Redact(file.Source.Location))
+			if !slices.Contains(notes, note) {
+				notes = append(notes, note)
+			}
+		}
+	}
+	return notes
+}
+
+// formerSelf finds the old track that one of a file's new probe is, if its mix or text is lost.
+func (r *replacement) formerSelf(next entry, lost []choice) (entry, bool) {
+	now := r.next.originOf(next)
+	for _, old := range r.was.tracks {
+		if !r.was.isBeside(old) || r.was.locationOf(old) != next.file.Source.Location {
+			continue
+		}
+		was := r.was.originOf(old)
+		isLost := slices.ContainsFunc(lost, func(c choice) bool {
+			return r.mayKeep(c) && c.origin.Format == media.Plain && c.origin.Path == was.Path && c.origin.Streams == was.Streams
+		})
+		sameTrack := was.Kind == now.Kind && was.Streams == now.Streams && was.Format == now.Format
+		if isLost && sameTrack && r.playsAlike(old, next, was.Content == now.Content) {
+			return old, true
+		}
+	}
+	return entry{}, false
+}
+
+// playsAlike also compares where subtitles start, since a file that is read alone may be shifted otherwise.
+func (r *replacement) playsAlike(old, next entry, sameContent bool) bool {
+	if old.Rendition.Kind() == media.Audio {
+		return sameContent
+	}
+	was, now := r.was.recipeOf(old), r.next.recipeOf(next)
+	oldShift := was.Subtitles[old.InRecipe().Number()].Offset - was.Master.Skipped
+	newShift := now.Subtitles[next.InRecipe().Number()].Offset - r.onDisk.recipeOf(entry{}).Master.Skipped
+	sumsDiffer := was.Rules().Cues != now.Rules().Cues // for the very same text
+	return oldShift == newShift && (sameContent || sumsDiffer)
+}
