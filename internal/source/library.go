@@ -74,6 +74,7 @@ type Library struct {
 	mounts      *mounts
 	cache       *cache
 	shelf       shelf
+	listings    listings
 	passes      sync.Map     // has each *pass that is under way as a key
 	reaches     sync.Map     // has a *reach for each store
 	slowRead    atomic.Int64 // when a title's read last took over slowBlock, in Unix nanoseconds

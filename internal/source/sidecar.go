@@ -93,13 +93,15 @@ type Matches struct {
 // Audio, or in one that is named for the source or for a language, within that or beside the source.
 // An HTTP server lists none. An error that matches encode.ErrSource names the folders that will
 // never be listed, and comes with the files of all others. With any other error, the list is not whole.
-func (s *Source) Companions() (Companions, error) {
+func (s *Source) Companions() (Companions, error) { return s.companions(s.library.allNeighbours) }
+
+func (s *Source) companions(inBucket func(object) folder) (Companions, error) {
 	look := search{ctx: s.ctx, source: s}
 	switch at := s.known.store.(type) {
 	case file:
 		look.folder = at.neighbours
 	case object:
-		look.folder = at.neighbours
+		look.folder = inBucket(at)
 	default:
 		return Companions{}, nil
 	}
@@ -107,9 +109,10 @@ func (s *Source) Companions() (Companions, error) {
 	return found, cmp.Or(look.failed, look.refused)
 }
 
-// Sidecars lists only the source's own files of subtitles.
+// Sidecars lists only the source's own files of subtitles. A viewer may wait for it, so it never lists the whole of a
+// bucket's large folder, and may then miss those in other folders.
 func (s *Source) Sidecars() ([]recipe.Sidecar, error) {
-	found, err := s.Companions()
+	found, err := s.companions(func(o object) folder { return o.neighbours })
 	return found.Subtitles.Own, err
 }
 
@@ -134,6 +137,9 @@ func (s *search) list(folder, prefix string) (names []string, whole bool) {
 		s.failed = fmt.Errorf("list the folder %q for subtitles and audio: %w", folder, err)
 	default:
 		s.refuse(folder, err)
+		if !whole {
+			return names, false
+		}
 	}
 	return nil, true
 }
@@ -408,10 +414,7 @@ func (f file) neighbours(ctx context.Context, folder, _ string) ([]string, bool,
 
 func (o object) neighbours(ctx context.Context, folder, prefix string) (names []string, whole bool, _ error) {
 	const page = 1000 // what one request lists
-	parent, _ := path.Split(o.key)
-	if folder != "." {
-		parent += folder + "/"
-	}
+	parent := o.folderKey(folder)
 	err := o.each(ctx, minio.ListObjectsOptions{Prefix: parent}, func(key string) bool {
 		names = append(names, path.Base(key))
 		return len(names) < page || prefix == ""

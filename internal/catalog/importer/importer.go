@@ -15,6 +15,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/wick-cluster/wick/internal/catalog"
 	"github.com/wick-cluster/wick/internal/catalog/owners"
@@ -151,6 +152,7 @@ func (r *Import) Resume(place member.LogIndex) { r.place = place }
 // Run imports the rows. A bad row refuses the import, unless the request skips bad ones: see flow.go. It calls
 // progress, one call at a time, as sources are looked at.
 func (r *Import) Run(ctx context.Context, progress func(api.ImportProgress)) (api.ImportResult, error) {
+	ctx = source.ImportBegan(ctx, time.Now())
 	r.Replace = r.Replace || r.Stage
 	if r.Reencode && !r.Replace {
 		return api.ImportResult{}, refusal(Invalid, errors.New("--reencode makes new revisions, so it needs --replace too"))

@@ -83,10 +83,11 @@ type Pool struct {
 }
 
 type probeRequest struct {
-	Location string           `cbor:"1,keyasint"`
-	Build    string           `cbor:"2,keyasint"`
-	Confined *source.Prefixes `cbor:"3,keyasint,omitzero"`
-	Options  recipe.Options   `cbor:"5,keyasint,omitzero"`
+	Location  string           `cbor:"1,keyasint"`
+	Build     string           `cbor:"2,keyasint"`
+	Confined  *source.Prefixes `cbor:"3,keyasint,omitzero"`
+	Options   recipe.Options   `cbor:"5,keyasint,omitzero"`
+	ImportAge time.Duration    `cbor:"6,keyasint,omitempty"`
 }
 
 type probed struct {
@@ -133,7 +134,7 @@ func New(cfg Config) *Pool {
 		if req.Build != p.build(ctx) {
 			return probed{}, errors.New("this node plans for another build")
 		}
-		return p.probeHere(source.Confine(ctx, req.Confined), req)
+		return p.probeHere(source.ImportBegan(source.Confine(ctx, req.Confined), time.Now().Add(-req.ImportAge)), req)
 	})
 	peer.HandleCall(cfg.Nodes.Net, recognizePath, func(ctx context.Context, _ member.ID, req recognizeRequest) (source.Recognition, error) {
 		return p.recognizeHere(source.Confine(ctx, req.Confined), req)
@@ -202,7 +203,7 @@ func (p *Pool) identifyHere(ctx context.Context, req glanceRequest) (media.FileI
 
 // ProbeWith plans a title for this node's build.
 func (p *Pool) ProbeWith(ctx context.Context, location string, options recipe.Options) (media.Plan, []string, error) {
-	req := probeRequest{location, p.build(ctx), source.Confinement(ctx), options}
+	req := probeRequest{location, p.build(ctx), source.Confinement(ctx), options, source.ImportAge(ctx)}
 	found, err := ask(ctx, p, location, probePath, req, p.probeHere)
 	return found.Plan, found.Notes, err
 }

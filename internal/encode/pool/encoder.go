@@ -171,7 +171,8 @@ func noAudioNote(plan *media.Plan) []string {
 
 // examine opens a source for a probe, and gives that the time for its size.
 func (e *Encoder) examine(ctx context.Context, group *child.Group, location string) (*source.Source, error) {
-	s, err := e.runner.Sources.Begin(source.Confine(group.Context(), source.Confinement(ctx)), location)
+	own := source.ImportBegan(group.Context(), time.Now().Add(-source.ImportAge(ctx)))
+	s, err := e.runner.Sources.Begin(source.Confine(own, source.Confinement(ctx)), location)
 	if err == nil {
 		group.Extend(probeLimit * time.Duration(s.Size()/probeBytes))
 	}
