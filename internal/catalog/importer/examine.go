@@ -202,7 +202,10 @@ func (r *Import) lookAtFile(ctx context.Context, f *finding) error {
 		if f.same == nil {
 			return r.lookForOwner(ctx, f, options)
 		}
-		return r.follow(ctx, f, old, files.Revisions)
+		if err := r.follow(ctx, f, old, files.Revisions); err != nil {
+			return err
+		}
+		return r.checkFilesBeside(ctx, f, old)
 	}
 	if err := r.probe(ctx, f, options); err != nil || f.passed != nil {
 		return err

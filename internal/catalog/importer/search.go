@@ -40,7 +40,10 @@ func (s search) run(ctx context.Context, living []*media.Title) (seen sightings,
 		seen.found = append(seen.found, found...)
 	}
 	if lack == nil && s.same != nil && source.Redact(s.location) != source.Redact(s.base.Plan.Source.Location) {
-		lack = s.checkSidecars(ctx, s.base, s.same)
+		lack = fromSources(s.checkSidecars(ctx, s.base, s.same))
+		if errors.Is(lack, encode.ErrSource) {
+			lack = fmt.Errorf("its subtitles are not at the new place (%w): put them there too, or make a new revision with --replace and --leave", lack)
+		}
 	}
 	if lack != nil { // a bare copy is no substitute, and the old location still shows how the dubs lay beside it
 		for i := range seen.found {
@@ -180,10 +183,8 @@ func (r *Import) checkSidecars(ctx context.Context, revision *media.Title, at *m
 			continue
 		}
 		err := r.Sources.CheckSidecars(ctx, &media.Title{ID: revision.ID, Plan: revision.Plan.OfFile(uint8(n)).Relocated(at)}, nil)
-		if errors.Is(err, encode.ErrSource) {
-			return fmt.Errorf("its subtitles are not at the new place (%w): put them there too, or make a new revision with --replace and --leave", err)
-		} else if err != nil {
-			return fromSources(err)
+		if err != nil {
+			return err
 		}
 	}
 	return nil
