@@ -65,7 +65,16 @@ func (x *exchange) serveSegment(key media.Key) error {
 		}
 	}
 	mustAnswerNow := err != nil || d.starts
-	if err := cmp.Or(x.permitAgain(mustAnswerNow), err); err != nil {
+	if denied := x.permitAgain(mustAnswerNow); denied != nil {
+		return denied
+	}
+	if err != nil && refusalFor(err) == errFailed {
+		if corrected := x.correctedSegment(key); corrected != "" {
+			x.redirect(corrected)
+			return nil
+		}
+	}
+	if err != nil {
 		return err
 	}
 
