@@ -57,7 +57,8 @@ func (l *Library) allNeighbours(o object) folder {
 		at, since := bucketFolder{o.bucket, o.folderKey(sub)}, time.Now().Add(-ImportAge(ctx))
 		shared := l.listings.since(at, since, nil)
 		if shared == nil {
-			if names, whole, err = o.neighbours(ctx, sub, prefix); whole || err != nil {
+			names, whole, err = o.neighbours(ctx, sub, prefix)
+			if whole || err != nil {
 				return names, whole, err
 			}
 			shared = l.listings.since(at, since, func() ([]string, error) { return o.listWhole(l.ctx, at.prefix) })

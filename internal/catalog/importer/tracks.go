@@ -34,7 +34,8 @@ func (r *Import) planRevision(revision *media.Title, f *finding, old *media.Titl
 		}
 	}
 	hadRevisions := old == nil && revision.ID.Revision() > 1
-	isUndeletion := wasDeleted || hadRevisions && r.Undelete
+	mayBeDeleted := wasDeleted || hadRevisions
+	isUndeletion := mayBeDeleted && r.Undelete
 	if isUndeletion && f.plan.Source != nil {
 		title, err := r.Ledger.FilesOf(f.ID)
 		if removed := (owners.Owner{TitleFiles: title}).RemovedBeforeDeletion(); removed != 0 && err == nil {

@@ -69,6 +69,6 @@ func (r *replacement) playsAlike(old, next entry, sameContent bool) bool {
 	was, now := r.was.recipeOf(old), r.next.recipeOf(next)
 	oldShift := was.Subtitles[old.InRecipe().Number()].Offset - was.Master.Skipped
 	newShift := now.Subtitles[next.InRecipe().Number()].Offset - r.onDisk.recipeOf(entry{}).Master.Skipped
-	sumsDiffer := was.Rules().Cues != now.Rules().Cues // for the very same text
-	return oldShift == newShift && (sameContent || sumsDiffer)
+	mayBeSameText := sameContent || was.Rules().Cues != now.Rules().Cues // another recipe sums it otherwise
+	return oldShift == newShift && mayBeSameText
 }

@@ -35,9 +35,8 @@ type choice struct {
 
 // standsFor has the tests by which a new choice takes the place of an old one, from the surest down.
 var standsFor = []func(now, old choice) bool{
-	func(now, old choice) bool {
-		return now.ID == old.ID || now.hasContentOf(old) && now.origin.Path == old.origin.Path
-	},
+	func(now, old choice) bool { return now.ID == old.ID },
+	func(now, old choice) bool { return now.hasContentOf(old) && now.origin.Path == old.origin.Path },
 	choice.hasContentOf,
 	func(now, old choice) bool {
 		return now.origin.Alone && old.origin.Alone && sameFileAndText(now.origin, old.origin)
@@ -61,14 +60,16 @@ func (c choice) hasContentOf(old choice) bool {
 
 // sameLanguage holds for pt and pt-BR too.
 func sameLanguage(a, b string) bool {
-	return a != "" && b != "" && (strings.HasPrefix(a+"-", b+"-") || strings.HasPrefix(b+"-", a+"-"))
+	oneNarrowsTheOther := strings.HasPrefix(a+"-", b+"-") || strings.HasPrefix(b+"-", a+"-")
+	return a != "" && oneNarrowsTheOther
 }
 
 // servesAs tells the programme from a commentary or a description, and whole subtitles from forced ones.
 func (c choice) servesAs(old choice) bool {
 	isProgramme := func(role media.Role) bool { return role != media.Commentary && role != media.Description }
-	sameRole := c.Role == old.Role || isProgramme(c.origin.Tag.Role) && isProgramme(old.origin.Tag.Role)
-	return sameRole && (c.Forced == old.Forced || old.Labelled)
+	areProgrammes := isProgramme(c.origin.Tag.Role) && isProgramme(old.origin.Tag.Role)
+	sameRole, forcedAlike := c.Role == old.Role || areProgrammes, c.Forced == old.Forced || old.Labelled
+	return sameRole && forcedAlike
 }
 
 // choices leaves out AC-3, which goes on as AAC.
@@ -105,7 +106,8 @@ func (r *replacement) lost(d *delivery, answers Answers) []choice {
 	next := r.next.choices()
 	for _, t := range d.tracks {
 		isLeft := func(t *foundTrack) bool { return t != nil && slices.Contains(answers.Leave, d.codeOf(t)) }
-		if d.isOut(t) && (isLeft(t) || isLeft(t.stereo)) {
+		isAnswered := isLeft(t) || isLeft(t.stereo)
+		if d.isOut(t) && isAnswered {
 			next = append(next, choice{t.entry, t.origin})
 		}
 	}
@@ -114,7 +116,8 @@ func (r *replacement) lost(d *delivery, answers Answers) []choice {
 	return slices.DeleteFunc(unmatchedIn(next, r.was.choices()), func(c choice) bool {
 		isMastersAudio := c.origin.Kind == media.Audio && c.origin.Path == ""
 		isLaidOutAgain := isRelaid && isMastersAudio && r.sameMaster
-		return isLaidOutAgain || c.origin.Format == media.Surround && had.Profile != asked.Profile
+		isReprofiled := c.origin.Format == media.Surround && had.Profile != asked.Profile
+		return isLaidOutAgain || isReprofiled
 	})
 }
 

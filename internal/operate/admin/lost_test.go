@@ -34,9 +34,9 @@ func (s *shelf) mustLosing(how api.Catalog, text string) api.ImportResult {
 	return s.must(leaving(s.t, s.follower, how, text), text)
 }
 
-// endings lists the newest revision's tracks by how their files' names end, as in ".de.wav".
-func (s *shelf) endings(id string) (all []string) {
-	for _, track := range s.filesOf(id).Revisions[0].Plan.Listed[1:] {
+// endings lists the tracks of title a's newest revision by how their files' names end, as in ".de.wav".
+func (s *shelf) endings() (all []string) {
+	for _, track := range s.filesOf("a").Revisions[0].Plan.Listed[1:] {
 		all = append(all, "."+track.Language+map[media.Kind]string{media.Audio: ".wav", media.Subtitles: ".srt"}[track.Rendition.Kind()])
 	}
 	return all
@@ -48,7 +48,7 @@ func TestNoTrackLeavesATitleUnasked(t *testing.T) {
 		s := newShelf(t, map[string]string{stem + ".mp4": "film", stem + ".de.wav": "dub", stem + ".en.srt": "text"})
 		s.must(api.Catalog{}, sourceRow("a", stem+".mp4"))
 		for step := range 8 {
-			had, from := s.endings("a"), stem
+			had, from := s.endings(), stem
 			if random.IntN(2) == 0 {
 				stem = fmt.Sprintf("/%d/v%d", random.IntN(2), step)
 				s.rename(from+".", stem+".")
@@ -73,11 +73,11 @@ func TestNoTrackLeavesATitleUnasked(t *testing.T) {
 					requireRefusal(t, err, http.StatusConflict, fmt.Sprintf("put its file at %q", stem+ending))
 				}
 				require.Len(t, leaveFlag.FindAllString(err.Error(), -1), len(lacking))
-				require.Equal(t, had, s.endings("a"))
+				require.Equal(t, had, s.endings())
 				how = leaving(t, s.follower, how, row)
 			}
 			told := fmt.Sprint(s.must(how, row).Taken)
-			require.ElementsMatch(t, delivered, s.endings("a"), "seed %d: %v", seed, slices.Sorted(maps.Keys(s.files)))
+			require.ElementsMatch(t, delivered, s.endings(), "seed %d: %v", seed, slices.Sorted(maps.Keys(s.files)))
 			for _, ending := range lacking {
 				require.Contains(t, told, ending)
 			}
@@ -107,7 +107,7 @@ func TestACorrectedMasterKeepsTheFilesThatItLeavesBehind(t *testing.T) {
 		requireRefusal(t, err, http.StatusConflict, `put its file at "/incoming/v2.en.srt"`)
 		s.files["/films/a.en.srt"] = "text"
 		require.Contains(t, fmt.Sprint(s.must(how, row).Taken), `Kept "/films/a.de.wav"`)
-		require.ElementsMatch(t, []string{".de.wav", ".en.srt", ".it.srt"}, s.endings("a"))
+		require.ElementsMatch(t, []string{".de.wav", ".en.srt", ".it.srt"}, s.endings())
 		require.Empty(t, s.lostTracks("a"))
 
 		s.files["/incoming/v2.de.wav"], s.files["/incoming/v2.en.srt"] = "dub", "text"
