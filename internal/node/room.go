@@ -36,10 +36,11 @@ func (n *node) awaitRoom(ctx context.Context) {
 }
 
 // awaitPermissionToStop waits until the cluster can spare this node, since those that share a disk all find room at once.
+// One that only observes has no vote, so the cluster may need its restart in order to commit at all.
 func (n *node) awaitPermissionToStop(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, permissionPatience)
 	defer cancel()
-	for n.roster.Stop(ctx) != nil {
+	for !n.consensus.Observing() && n.roster.Stop(ctx) != nil {
 		if !sleep.For(ctx, roomCheck) {
 			return
 		}

@@ -54,36 +54,36 @@ func (n *Node) Barrier(ctx context.Context) error {
 }
 
 // askForReads asks the leader for its commit index if anyone waits for it, and returns when to
-// ask again.
-func (r *replica) askForReads() time.Time {
-	leader := *r.leader.Load()
+// ask again. leading is nil unless this node leads.
+func (n *Node) askForReads(now time.Time, leading *leader) time.Time {
+	leader := *n.leader.Load()
 	if leader.id == member.None {
-		return r.now.Add(time.Hour)
+		return now.Add(time.Hour)
 	}
-	if r.openRead == nil {
-		r.readMu.Lock()
-		r.openRead, r.nextRead = r.nextRead, nil
-		r.readMu.Unlock()
-		if r.openRead == nil {
-			return r.now.Add(time.Hour)
+	if n.openRead == nil {
+		n.readMu.Lock()
+		n.openRead, n.nextRead = n.nextRead, nil
+		n.readMu.Unlock()
+		if n.openRead == nil {
+			return now.Add(time.Hour)
 		}
-		r.readNonce++
+		n.readNonce++
 	}
-	open := r.openRead
-	if open.askedOf != leader || r.now.Sub(open.askedAt) >= resend {
-		open.askedOf, open.askedAt = leader, r.now
-		if nonce := r.boot + r.readNonce; r.leading != nil {
-			r.leading.onRead(r.self, nonce)
+	open := n.openRead
+	if open.askedOf != leader || now.Sub(open.askedAt) >= resend {
+		open.askedOf, open.askedAt = leader, now
+		if nonce := n.boot + n.readNonce; leading != nil {
+			leading.onRead(n.self, nonce)
 		} else {
-			r.send(leader.id, &message{Kind: kindRead, Nonce: nonce})
+			n.send(leader.id, &message{Kind: kindRead, Nonce: nonce})
 		}
 	}
 	return open.askedAt.Add(resend)
 }
 
-func (r *replica) onReadAt(m *message) {
-	if open := r.openRead; open != nil && m.Nonce == r.boot+r.readNonce {
-		open.index, r.openRead = m.Index, nil
+func (n *Node) onReadAt(m *message) {
+	if open := n.openRead; open != nil && m.Nonce == n.boot+n.readNonce {
+		open.index, n.openRead = m.Index, nil
 		close(open.answered)
 	}
 }

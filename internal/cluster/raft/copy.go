@@ -37,6 +37,9 @@ type copyRequest struct {
 	Fence     uint64         `cbor:"5,keyasint,omitempty"` // that handshake's term
 	Sample    sample         `cbor:"6,keyasint,omitzero"`  // of the asker's committed entries, to be compared
 	Footprint []byte         `cbor:"7,keyasint,omitempty"` // of its state machine, likewise
+	// StateOnly says that the asker has lost only its state machine. After a crash, the source's may be ahead of what its
+	// log knows to be committed. It then sends the snapshot with no term, and nothing after it.
+	StateOnly bool `cbor:"8,keyasint,omitempty"`
 }
 
 type frame struct {
@@ -60,7 +63,7 @@ func (n *Node) copyFrom(sources []member.ID, through uint64) error {
 			n.markDiverged()
 			return err
 		}
-		if n.state.Commit >= through {
+		if n.copied().Index >= through {
 			return nil
 		}
 		errs = append(errs, fmt.Errorf("%s: %w", source, err))
@@ -76,14 +79,17 @@ func (n *Node) copyOnce(source member.ID, want copyRequest) error {
 		return err
 	}
 	if want.After.Index == 0 {
-		want.After, _ = n.disk.At(n.state.Commit)
+		want.After = n.copied()
 	}
 	// A snapshot must not take the state machine back.
 	want.Through, want.History = max(want.Through, n.applied.get()), n.History()
 	// The holder of a restart handshake's best log speaks for no leader, so it is trusted unless no name tells
 	// histories apart.
 	if want.Best.Index == 0 || n.History() == member.Unnamed {
-		want.Sample, want.Footprint = n.ownSample(), n.machine.Footprint()
+		want.Footprint = n.machine.Footprint()
+		if !n.Observing() {
+			want.Sample = n.ownSample()
+		}
 	}
 	request, err := cbor.Marshal(want)
 	if err != nil {
@@ -122,10 +128,16 @@ func (n *Node) copyOnce(source member.ID, want copyRequest) error {
 		switch {
 		case err != nil || f.End:
 		case f.Snapshot:
-			err = n.restore(source, &chunkReader{next: next})
+			chunks := &chunkReader{next: next}
+			err = n.restore(source, chunks)
+			f.End = err == nil && n.copied() != chunks.end.At // the node goes on from its own log
+		case len(f.Entries) == 0:
+		case f.Uncommitted && n.Observing():
 		case f.Uncommitted:
 			err = n.takeUncommitted(f.At, f.Entries)
-		case len(f.Entries) > 0:
+		case n.Observing():
+			err = n.observeEntries(f.At, f.Entries)
+		default:
 			err = n.takeEntries(f.At, f.Entries)
 		}
 		if err != nil || f.End {
@@ -158,6 +170,18 @@ func (n *Node) restore(source member.ID, chunks *chunkReader) error {
 	}
 	n.metrics.snapshots.Inc()
 	n.log.Info("copied a snapshot", "index", index, "took", time.Since(began))
+	durable, err := n.machine.Flush()
+	if err != nil {
+		return err
+	}
+	n.needsSnapshot = false
+	if durable < index {
+		n.observed.Store(&at)
+		return nil
+	}
+	if at.Term == 0 || at.Index < n.state.Commit && n.disk.Holds(at) {
+		return n.replay()
+	}
 	b := n.commitCopied(at)
 	// Entries that follow the snapshot in this node's own log may have been acknowledged.
 	b.Prev, b.Reset = at, !n.disk.Holds(at)
@@ -196,7 +220,7 @@ func (n *Node) takeUncommitted(prev wal.Position, entries []wal.Entry) error {
 	if _, last := n.disk.Bounds(); !last.Before(n.bestLog) {
 		return nil
 	}
-	if len(entries) == 0 || entries[len(entries)-1].Position() != n.bestLog ||
+	if entries[len(entries)-1].Position() != n.bestLog ||
 		prev.Index != n.state.Commit || !n.disk.Holds(prev) || !wal.Follow(prev, entries) {
 		return errors.New("the entries don't lead from this node's log to the best")
 	}

@@ -39,6 +39,9 @@ func (n *Node) serveCopy(w http.ResponseWriter, r *http.Request) {
 			request.Through = 0 // no snapshot is sent that could take the asker back
 		}
 	}
+	if request.StateOnly && n.applied.get() >= request.Through {
+		request.Through = 0
+	}
 	if err := n.awaitStored(r.Context(), request.Through, copyStart/2); err != nil {
 		http.Error(w, err.Error(), http.StatusServiceUnavailable)
 		return
@@ -47,7 +50,7 @@ func (n *Node) serveCopy(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, errDiverged.Error(), http.StatusPreconditionFailed)
 		return
 	}
-	needsSnapshot := request.After.Index <= n.committedOnDisk() && !n.disk.Holds(request.After)
+	needsSnapshot := request.StateOnly || request.After.Index <= n.committedOnDisk() && !n.disk.Holds(request.After)
 	if needsSnapshot {
 		select {
 		case n.snapshots <- struct{}{}:
@@ -66,9 +69,10 @@ func (n *Node) serveCopy(w http.ResponseWriter, r *http.Request) {
 	}
 	at, err := request.After, send(frame{Snapshot: needsSnapshot})
 	if err == nil && needsSnapshot {
-		at, err = n.sendSnapshot(r.Context(), send)
+		at, err = n.sendSnapshot(r.Context(), request.StateOnly, send)
 	}
-	if err == nil {
+	isLocated := !needsSnapshot || at.Term > 0
+	if err == nil && isLocated {
 		at, err = n.sendEntries(at, send)
 	}
 	if err == nil && at.Index < request.Best.Index && n.disk.Holds(request.Best) {
@@ -123,21 +127,16 @@ func (n *Node) awaitStored(ctx context.Context, index uint64, patience time.Dura
 	return nil
 }
 
-func (n *Node) sendSnapshot(ctx context.Context, send func(frame) error) (at wal.Position, err error) {
+func (n *Node) sendSnapshot(ctx context.Context, stateOnly bool, send func(frame) error) (at wal.Position, err error) {
 	index, snapshot, err := n.machine.Snapshot()
 	if err != nil {
 		return at, err
 	}
 	defer snapshot.Close()
-	if err := n.awaitStored(ctx, uint64(index), copyStart); err != nil {
-		return at, err
-	}
-	at, ok := n.disk.At(uint64(index))
-	if !ok {
-		return at, wal.ErrCompacted
-	}
-	members, err := n.membershipAt(at.Index)
-	if err != nil {
+	at, members, err := n.locate(ctx, uint64(index))
+	if err != nil && stateOnly {
+		at, members = wal.Position{Index: uint64(index)}, nil
+	} else if err != nil {
 		return at, err
 	}
 	chunk := make([]byte, frameSize)
@@ -159,6 +158,19 @@ func (n *Node) sendSnapshot(ctx context.Context, send func(frame) error) (at wal
 			return at, send(frame{At: at, Membership: members})
 		}
 	}
+}
+
+// locate gives the position and the membership of a snapshot.
+func (n *Node) locate(ctx context.Context, index uint64) (wal.Position, *membership, error) {
+	if err := n.awaitStored(ctx, index, copyStart); err != nil {
+		return wal.Position{}, nil, err
+	}
+	at, ok := n.disk.At(index)
+	if !ok {
+		return at, nil, wal.ErrCompacted
+	}
+	members, err := n.membershipAt(index)
+	return at, members, err
 }
 
 // membershipAt is no older than a committed index, which may be only proven.

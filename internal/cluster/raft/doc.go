@@ -9,7 +9,8 @@
 //
 // One goroutine (Node.live) alternates between two phases. As a rejoiner, the node takes no part in Raft, because
 // its disk may be empty, or older than what it once promised. As a replica, it follows, campaigns or leads. A
-// writer and an applier run beside it, so heartbeats wait for neither the disk nor the state machine.
+// writer and an applier run beside it, so heartbeats wait for neither the disk nor the state machine. A node whose
+// disk has no room for a snapshot leaves both phases, and only observes.
 //
 // Safety rests on one assumption beyond Raft's own: the nodes that are silent and the nodes whose disks went back
 // in time are together fewer than a majority. If that fails, an operator may accept the loss, which begins a new
@@ -22,7 +23,7 @@
 //	elections                  election.go, outwait.go, standby.go, storm.go
 //	leading                    leader.go, stay.go, fanout.go, pace.go, relay.go
 //	slow nodes                 health.go, leadercheck.go, handover.go, dialcheck.go
-//	restarts and catching up   rejoin.go, readmit.go, handshake.go, copy.go
+//	restarts and catching up   rejoin.go, readmit.go, handshake.go, copy.go, observe.go
 //	lost and outdated disks    found.go, history.go, stale.go, diverge.go
 //	every timeout              timing.go
 package raft

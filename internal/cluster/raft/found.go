@@ -90,6 +90,9 @@ func acceptLoss(fs vfs.FS, dir string, self member.ID, members []member.Member, 
 			}
 		}
 		fork := max(applied, b.State.Commit)
+		if base, _ := log.Bounds(); applied < base.Index { // the log can't be applied, and the next start drops it
+			fork = applied
+		}
 		if !lost {
 			b.Membership, err = membersAtFork(log.Membership(), members, fork)
 			if err != nil {

@@ -55,6 +55,9 @@ func (h *history) len() int {
 type machine struct {
 	// noFootprint makes it like a ledger that release 0.3 or older wrote.
 	noFootprint bool
+	// inMemory makes it like a ledger that was opened on a full disk, where onDisk is all that it has.
+	inMemory bool
+	onDisk   []applied
 
 	history *history
 	gate    *gate // Apply waits at it
@@ -87,6 +90,9 @@ func (m *machine) Applied() member.LogIndex {
 func (m *machine) Flush() (member.LogIndex, error) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
+	if m.inMemory {
+		return member.LogIndex(len(m.onDisk)), nil
+	}
 	m.flushed = len(m.entries)
 	return member.LogIndex(m.flushed), nil
 }
@@ -139,6 +145,9 @@ func (m *machine) footprintAt(count int) []byte {
 func (m *machine) survivor(flushedAll bool) *machine {
 	m.mu.Lock()
 	defer m.mu.Unlock()
+	if m.inMemory {
+		return &machine{history: m.history, entries: m.onDisk, flushed: len(m.onDisk)}
+	}
 	keep := m.flushed
 	if flushedAll {
 		keep = len(m.entries)

@@ -43,7 +43,7 @@ type StateMachine interface {
 	// Flush makes all that was applied durable, and says through which index.
 	Flush() (member.LogIndex, error)
 	Snapshot() (member.LogIndex, io.ReadCloser, error)
-	// Restore replaces the state with a snapshot, atomically and durably.
+	// Restore replaces the state with a snapshot, atomically. Unless Flush then reaches it, the node only observes.
 	Restore(io.Reader) (member.LogIndex, error)
 	// Footprint is a few bytes by which a machine that has applied at least as much can tell, however long
 	// ago its log was compacted, that it has applied other entries. It may be empty, and then Contradicts nothing.
@@ -134,6 +134,7 @@ type Node struct {
 	members  atomic.Pointer[membership]
 	beyond   atomic.Pointer[membership] // a newer one that the node can't take yet; see learn
 	diverged atomic.Bool
+	observed atomic.Pointer[wal.Position] // nil unless the node observes
 	readable readability
 	fenced   atomic.Pointer[fence]
 	leader   atomic.Pointer[leadership]
@@ -150,6 +151,7 @@ type Node struct {
 	anchor           *membership  // the latest that the log has committed, as of the last news
 	toldBy           member.ID    // whom to ask next for a snapshot with the membership beyond
 	agreed           leadership   // see agrees
+	needsSnapshot    bool         // the log begins after the state machine ends; see replay
 }
 
 // Start opens the node's log and returns. It rejoins the cluster meanwhile; see Ready.
@@ -266,6 +268,9 @@ func (n *Node) live() error {
 	}
 	first, err := n.rejoin()
 	for err == nil {
+		if n.Observing() {
+			return n.observe()
+		}
 		var behind *message
 		behind, err = n.runReplica(first)
 		if err != nil {

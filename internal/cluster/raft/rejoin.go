@@ -18,17 +18,22 @@ import (
 //     the leader's term with its vote spent.
 //   - Without a leader, a restart handshake (handshake.go) gives it a verdict.
 
-// replay applies what the log knows to be committed.
+// replay applies what the log knows to be committed. If the state machine was lost, the log may begin after its end.
+// That log may still have the only copy of some entries, so the node keeps it, and waits for a peer's snapshot.
 func (n *Node) replay() error {
 	n.deaf.Store(true)
 	defer n.deaf.Store(false)
 	if base, _ := n.disk.Bounds(); min(n.applied.get(), n.state.Commit) < base.Index {
-		n.log.Warn("the log does not reach back to the state machine; copying both from a peer",
+		n.log.Warn("the log does not reach back to the state machine; waiting for a peer's snapshot",
 			"applied", n.applied.get(), "log_starts_after", base.Index)
-		n.state.Commit, n.state.Intact = 0, false
-		b := n.batch()
-		b.Reset = true
-		return n.writeAndWait(b)
+		rotted := n.state.Commit < base.Index || !n.membership().known()
+		if !rotted && !n.state.Forced {
+			n.needsSnapshot = true
+			return nil
+		}
+		if err := n.dropLog(); err != nil {
+			return err
+		}
 	}
 	if _, last := n.disk.Bounds(); n.state.Forced && n.applied.get() > last.Index {
 		// The logs that had the machine's last entries may be gone, so the machine is the truth.
@@ -49,6 +54,14 @@ func (n *Node) replay() error {
 	return nil
 }
 
+// dropLog makes the node count as a lost folder. It is for a log that has rotted, or that a recovery has given up.
+func (n *Node) dropLog() error {
+	n.state.Commit, n.state.Intact, n.needsSnapshot = 0, false, false
+	b := n.batch()
+	b.Reset = true
+	return n.writeAndWait(b)
+}
+
 // rejoiner is a node that waits to be let back in.
 type rejoiner struct {
 	*Node
@@ -66,7 +79,7 @@ type rejoiner struct {
 	first member.ID // the leader, or the node that should stand first
 }
 
-// rejoin returns once the node may take part in Raft.
+// rejoin returns once the node may take part in Raft, or has to observe.
 func (n *Node) rejoin() (first member.ID, err error) {
 	// No verdict or readmission that was meant for an earlier time counts now.
 	n.boot, n.bestLog = rand.Uint64()|1, wal.Position{}
@@ -81,7 +94,7 @@ func (n *Node) rejoin() (first member.ID, err error) {
 	}
 	timer := n.inbox.newAlarm()
 	defer timer.Stop()
-	for !v.done {
+	for !v.over() {
 		if err := n.await(n.inbox.bell); err != nil {
 			return member.None, err
 		}
@@ -89,18 +102,20 @@ func (n *Node) rejoin() (first member.ID, err error) {
 			v.now = time.Now()
 			if e.call != nil {
 				e.call(nil)
-			} else if !v.done {
+			} else if !v.over() {
 				v.handle(e.from, e.message)
 			}
 		}
 		n.inbox.done()
 		v.now = time.Now()
-		if !v.done {
+		if !v.over() {
 			timer.set(v.act())
 		}
 	}
 	return v.first, nil
 }
+
+func (v *rejoiner) over() bool { return v.done || v.Observing() }
 
 // warns spaces out the warnings of a node that waits for long.
 func (v *rejoiner) warns() bool {
@@ -122,6 +137,9 @@ func (v *rejoiner) handle(from member.ID, m *message) {
 		return
 	}
 	v.askCandidate(from, m)
+	if v.needsSnapshot && v.givesUpLog(m.Lineage) && v.dropLog() != nil {
+		return
+	}
 	if v.maySwitchHistory(m) {
 		v.switchHistory(m.Lineage)
 	}
@@ -138,6 +156,9 @@ func (v *rejoiner) handle(from member.ID, m *message) {
 	}
 	if m.Kind == kindHandshake {
 		v.yieldTo(from, m)
+	}
+	if v.needsSnapshot && !v.newest().has(from) { // the members that this node knows may all have gone
+		v.toldBy = from
 	}
 	if v.outOfStep() || v.asksFor(from, m) {
 		return
@@ -167,6 +188,15 @@ func (v *rejoiner) handle(from member.ID, m *message) {
 		}
 	default:
 	}
+}
+
+// givesUpLog reports whether a history is a later recovery that lacks some of this node's committed entries.
+func (v *rejoiner) givesUpLog(theirs lineage) bool {
+	own := *v.lineage.Load()
+	if theirs.ID.Recovered() && theirs.Parent == own.ID {
+		return theirs.Fork < v.state.Commit
+	}
+	return theirs.ID != own.ID && theirs.isLaterThan(own)
 }
 
 // askCandidate asks a candidate of any history for its members. A cluster that has lost its majority sends
@@ -255,6 +285,9 @@ func (v *rejoiner) onReadmitted(leader member.ID, m *message) {
 		}
 		v.leaderAt = v.now.Add(resend)
 		v.holdOff(silence)
+		return
+	}
+	if v.Observing() {
 		return
 	}
 	v.spendVote(m.Term, leader)

@@ -203,7 +203,7 @@ func (r *replica) handle(e event) {
 // act does whatever is due, and returns when something next will be.
 func (r *replica) act() time.Time {
 	next := r.checkLeader()
-	next = earliest(next, earliest(r.actInElection(), r.askForReads()))
+	next = earliest(next, earliest(r.actInElection(), r.askForReads(r.now, r.leading)))
 	r.measureLag()
 	keep := min(r.applied.get(), r.state.Commit)
 	if r.leading != nil {

@@ -110,17 +110,20 @@ func (n *Node) newest() *membership {
 }
 
 // outOfStep reports whether the node must take no part in elections, restart handshakes or replication.
-func (n *Node) outOfStep() bool { return n.beyond.Load() != nil || n.diverged.Load() }
+func (n *Node) outOfStep() bool {
+	return n.needsSnapshot || n.beyond.Load() != nil || n.diverged.Load()
+}
 
-// copyNewest tries one member of the newest membership for a snapshot, which brings that membership.
+// copyNewest tries one member of the newest membership for a snapshot, which brings that membership and reaches the log.
 func (v *rejoiner) copyNewest() {
 	r, source := v.newest(), v.toldBy
 	v.toldBy = r.Members[rand.IntN(len(r.Members))].ID
-	if source == v.self {
+	if source == v.self || source == member.None {
 		return
 	}
+	base, _ := v.disk.Bounds()
 	// No log holds an entry without a term.
-	switch err := v.copyOnce(source, copyRequest{After: wal.Position{Index: 1}, Through: r.Index}); {
+	switch err := v.copyOnce(source, copyRequest{After: wal.Position{Index: 1}, Through: max(r.Index, base.Index), StateOnly: v.needsSnapshot}); {
 	case errors.Is(err, errDiverged):
 		v.diverge(source, r)
 	case err != nil && v.ctx.Err() == nil && v.warns():

@@ -37,7 +37,7 @@ func (n *Node) write(w write) {
 // batch is a change that stores the node's state, and its membership if that has changed.
 func (n *Node) batch() *wal.Batch {
 	b := &wal.Batch{State: n.state}
-	if r := n.membership(); r != n.storedMembership && r.known() {
+	if r := n.membership(); r != n.storedMembership && r.known() && !n.Observing() {
 		b.Membership, n.storedMembership = r.encode(), r
 	}
 	return b
