@@ -109,7 +109,7 @@ func (l *List) assess(up member.Set) {
 	}
 	degraded := l.disks.Degraded
 	l.disks = room.Assess(nodes)
-	l.disks.Degraded = degraded
+	l.disks.Degraded, l.disks.Growth = degraded, room.AssessGrowth(nodes, len(l.members))
 }
 
 // Fit lists the members that could be deputies: those that are heard without a break, and have no trouble.

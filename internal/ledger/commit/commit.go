@@ -64,7 +64,11 @@ func New(log Consensus, net *peer.Network, l *ledger.Ledger) *Client {
 //
 // A command that must wait for the end of an upgrade fails with ledger.ErrUpgrading.
 func (c *Client) Commit(ctx context.Context, cmd ledger.Command) (*ledger.Result, error) {
-	result, err := c.commitAnySize(ctx, cmd)
+	return c.commit(ctx, cmd, nil)
+}
+
+func (c *Client) commit(ctx context.Context, cmd ledger.Command, room growth) (*ledger.Result, error) {
+	result, err := c.commitAnySize(ctx, cmd, room)
 	wasStaged := err == nil && result.Repeated && cmd.Answer == nil && result.Answer != nil
 	if wasStaged {
 		return c.finishEarlier(ctx, result)
@@ -72,8 +76,8 @@ func (c *Client) Commit(ctx context.Context, cmd ledger.Command) (*ledger.Result
 	return result, err
 }
 
-func (c *Client) commitAnySize(ctx context.Context, cmd ledger.Command) (*ledger.Result, error) {
-	if cmd.Repeatable() {
+func (c *Client) commitAnySize(ctx context.Context, cmd ledger.Command, room growth) (*ledger.Result, error) {
+	if cmd.Repeatable() && room == nil {
 		return c.commitWhole(ctx, cmd)
 	}
 	if !c.ledger.Admits(cmd) && len(cmd.Boots) == 0 {
@@ -89,11 +93,21 @@ func (c *Client) commitAnySize(ctx context.Context, cmd ledger.Command) (*ledger
 	if err != nil {
 		return nil, err
 	}
-	small := len(parts) == 1 && len(parts[0]) <= ledger.MaxPiece
-	if small {
+	size := 0
+	for _, part := range parts {
+		size += len(part)
+	}
+	if refusal := room.refuse(cmd.Cost(size)); refusal != nil {
+		return refusal, nil
+	}
+	small := len(parts) == 1 && size <= ledger.MaxPiece
+	if small || cmd.Repeatable() {
 		return c.commitWhole(ctx, cmd)
 	}
-	return c.commitStaged(ctx, name, cmd.Once, parts)
+	// Saves and other changes take room meanwhile. What was sent may have taken all its own but that in the tables.
+	cost := cmd.Cost(size)
+	refuse := func(sent int) *ledger.Result { return room.refuse(cost - min(cost, 3*uint64(sent))) }
+	return c.commitStaged(ctx, name, cmd.Once, parts, refuse)
 }
 
 func (c *Client) commitWhole(ctx context.Context, cmd ledger.Command) (*ledger.Result, error) {

@@ -27,8 +27,8 @@ var errSealed = errors.New("the change is sealed, and the coordinator will finis
 
 // commitStaged sends a change in pieces, seals it and applies its parts. See the ledger's staged.go.
 // One entry is under way at a time, so a save waits behind one piece or one part at most.
-func (c *Client) commitStaged(ctx context.Context, name string, once []byte, parts [][]byte) (*ledger.Result, error) {
-	seal := ledger.Step{Change: name, Parts: uint32(len(parts))}
+func (c *Client) commitStaged(ctx context.Context, name string, once []byte, parts [][]byte, refuse func(sent int) *ledger.Result) (*ledger.Result, error) {
+	seal, sent := ledger.Step{Change: name, Parts: uint32(len(parts))}, 0
 	for part, data := range parts {
 		for number, some := range slices.Collect(slices.Chunk(data, ledger.MaxPiece)) {
 			piece := ledger.Piece{Change: seal.Change, Part: uint32(part), Number: uint32(number), Data: some}
@@ -36,6 +36,11 @@ func (c *Client) commitStaged(ctx context.Context, name string, once []byte, par
 				return nil, err
 			}
 			seal.Pieces++
+			sent += len(some)
+			if refusal := refuse(sent); refusal != nil {
+				_, _ = c.commitWhole(ctx, ledger.Command{Drop: name}) // or else the coordinator drops it
+				return refusal, nil
+			}
 		}
 	}
 	sealing := seal.Command()

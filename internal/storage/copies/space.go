@@ -25,6 +25,9 @@ func (s *Service) Disk() room.Disk {
 	if !d.Stalled && s.cfg.LedgerStalled != nil && s.cfg.LedgerStalled() { // the node can do nothing for its copies
 		d.Stalled, d.Fault = true, strings.TrimPrefix(d.Fault+", and its ledger stands still", ", and ")
 	}
+	if s.cfg.LedgerDisk != nil {
+		d.Ledger = s.cfg.LedgerDisk.Space()
+	}
 	d.Growth, d.Burst = s.growth.add(0), s.growth.isBurst()
 	d.Evicts, d.ArchiveFault = s.cfg.Archive.State()
 	d.ArchiveUnread = s.cfg.Archive.Unread()

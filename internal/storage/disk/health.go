@@ -152,6 +152,7 @@ func (m *monitor) measure() bool {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.space.Free, m.space.Total = inodes.limit(usage.AvailBytes, usage.TotalBytes, m.store.fileSizes.mean())
+	m.space.Ledger = room.Space{Volume: m.space.Volume, Free: usage.AvailBytes, Total: usage.TotalBytes}
 	m.fewInodes = inodes.few()
 	return !m.full()
 }

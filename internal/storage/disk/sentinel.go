@@ -4,24 +4,52 @@ import (
 	"os"
 	"sync"
 	"time"
+
+	"github.com/wick-cluster/wick/internal/storage/room"
 )
 
 // Sentinel notices a hang of another disk than the store's, such as the one with the node's log and ledger.
 // It touches and syncs a file there, and has no timer of its own. A nil Sentinel never finds a hang.
 type Sentinel struct {
-	touch func()
+	touch   func()
+	measure func() room.Space
 
 	mu    sync.Mutex
 	began time.Time     // of the last probe
 	done  chan struct{} // is closed when that ends
+
+	space     room.Space
+	measured  time.Time
+	measuring bool
 }
 
 // SentinelAt watches the disk of a file that exists. It gives nil if the store is there too, and so watches it already.
 func (s *Store) SentinelAt(path string) *Sentinel {
-	if volumeOf(s.disk, path) == volumeOf(s.disk, s.files.root) {
+	volume := volumeOf(s.disk, path)
+	if volume == volumeOf(s.disk, s.files.root) {
 		return nil
 	}
-	return &Sentinel{touch: func() { touch(path) }}
+	measure := func() room.Space {
+		usage, _ := s.disk.GetDiskUsage(path) // or it is unknown
+		return room.Space{Volume: volume, Free: usage.AvailBytes, Total: usage.TotalBytes}
+	}
+	return &Sentinel{touch: func() { touch(path) }, measure: measure}
+}
+
+// Space gives the last measure of the disk's room, and never waits for it. It must be polled, like Stalled.
+func (s *Sentinel) Space() room.Space {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if !s.measuring && time.Since(s.measured) >= probeEvery {
+		s.measuring = true
+		go func() {
+			space := s.measure()
+			s.mu.Lock()
+			defer s.mu.Unlock()
+			s.space, s.measured, s.measuring = space, time.Now(), false
+		}()
+	}
+	return s.space
 }
 
 // touch takes as long as a write would, but needs no room. Whoever really writes to the disk reports its errors.

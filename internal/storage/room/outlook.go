@@ -48,6 +48,9 @@ type Outlook struct {
 	// Burst says that Lasts rests on only some minutes of that pace.
 	Burst bool `cbor:"40,keyasint,omitempty"`
 
+	// Growth is the room for changes of the catalogue.
+	Growth Growth `cbor:"41,keyasint,omitzero"`
+
 	// Sharers counts the nodes on each node's file system, for those that evict and are not alone.
 	Sharers map[member.ID]int `cbor:"10,keyasint,omitempty"`
 	// ArchiveFault says why some node can't use the archive, or is empty.

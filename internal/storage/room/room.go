@@ -33,6 +33,8 @@ type Disk struct {
 	// InOneZone is the node's share of the segments that have both copies in one zone, if the zones are CountedIn.
 	InOneZone uint64        `cbor:"14,keyasint,omitempty"`
 	CountedIn member.Layout `cbor:"15,keyasint,omitempty"`
+	// Ledger is the same file system, unless the copies have one of their own.
+	Ledger Space `cbor:"16,keyasint,omitzero"`
 }
 
 const hour = 3600 // seconds

@@ -1,0 +1,91 @@
+//go:build linux
+
+package disks_test
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wick-cluster/wick/test/rig"
+)
+
+// namedTitles writes a catalogue whose rows have about 600 bytes each.
+func namedTitles(t *testing.T, count, edition int) (path string) {
+	var csv strings.Builder
+	csv.WriteString("id,duration,name\n")
+	for i := range count {
+		fmt.Fprintf(&csv, "named%d,8,%sof edition %d\n", i, strings.Repeat("long name ", 60), edition)
+	}
+	path = filepath.Join(t.TempDir(), "named.csv")
+	require.NoError(t, os.WriteFile(path, []byte(csv.String()), 0o600))
+	return path
+}
+
+// outrunLog renames titles until no running node's log reaches back to the present.
+func outrunLog(t *testing.T, c *rig.Cluster, running []*rig.Node) {
+	var newest []string
+	for _, n := range running {
+		segments, _ := filepath.Glob(filepath.Join(n.Data, "raft", "*.log"))
+		newest = append(newest, segments[len(segments)-1])
+	}
+	for edition := 0; len(newest) > 0; edition++ {
+		require.Less(t, edition, 40, "the logs are never compacted")
+		c.Wick("catalog", "import", namedTitles(t, 8000, edition))
+		for len(newest) > 0 {
+			if _, err := os.Stat(newest[0]); err == nil {
+				break
+			}
+			newest = newest[1:]
+		}
+	}
+}
+
+func TestANodeThatCaughtUpOnAFullDiskKeepsItsPlaceInTheMajority(t *testing.T) {
+	rig.Parallel(t)
+	c := rig.Up(t, rig.Options{Nodes: 3, Catalog: rig.Titles(2, 8)})
+	lost, other, full := c.Nodes[0], c.Nodes[1], c.Nodes[2]
+	disk := c.MountDisksOf("512M")[full]
+	rig.Kill(full)
+	c.Coordinator(lost, other)
+	outrunLog(t, c, []*rig.Node{lost, other})
+	free := disk.Fill(0)
+	full.Start()
+	rig.Await(t, "it is ready on its full disk", full.Ready)
+	c.Wick("catalog", "withdraw", "t00001")
+
+	rig.Kill(lost, other, full)
+	free()
+	other.Start()
+	full.Start()
+	for _, n := range []*rig.Node{other, full} {
+		rig.Await(t, n.ID+" is ready", n.Ready)
+		title, err := n.API.Title(t.Context(), "t00001")
+		require.NoError(t, err)
+		require.EqualValues(t, "withdrawn", title.State)
+	}
+}
+
+func TestAnImportThatWouldFillTheDisksIsRefusedAndADeletionIsNot(t *testing.T) {
+	rig.Parallel(t)
+	c := rig.Up(t, rig.Options{Nodes: 3, Catalog: rig.Titles(2, 8)})
+	disk := c.ShareDisk("512M")
+	free := disk.Fill(20 << 20) // within the ledgers' reserve
+	for _, n := range c.Nodes {
+		rig.Await(t, n.ID+" takes no copies", func() bool { return c.Nodes[0].Sees(n).Fault == "disk full" })
+	}
+	large := namedTitles(t, 8000, 0)
+	require.Contains(t, c.Refuses("catalog", "import", large), "the disks are too full")
+	c.Wick("catalog", "import", namedTitles(t, 10, 0))
+	c.Wick("catalog", "delete", "--yes", "t00001")
+
+	free()
+	for _, n := range c.Nodes {
+		rig.Await(t, n.ID+" takes copies", func() bool { return c.Nodes[0].Sees(n).Fault == "" })
+	}
+	c.Wick("catalog", "import", large)
+}
