@@ -74,18 +74,20 @@ func TestAnImportThatWouldFillTheDisksIsRefusedAndADeletionIsNot(t *testing.T) {
 	rig.Parallel(t)
 	c := rig.Up(t, rig.Options{Nodes: 3, Catalog: rig.Titles(2, 8)})
 	disk := c.ShareDisk("512M")
-	free := disk.Fill(20 << 20) // within the ledgers' reserve
-	for _, n := range c.Nodes {
-		rig.Await(t, n.ID+" takes no copies", func() bool { return c.Nodes[0].Sees(n).Fault == "disk full" })
+	awaitRoom := func(want bool) {
+		for _, n := range c.Nodes {
+			rig.Await(t, n.ID+" has heard of the room", func() bool { return n.Metric("wick_cluster_room_bytes") > 0 == want })
+		}
 	}
+	awaitRoom(true)
+	free := disk.Fill(20 << 20) // within the ledgers' reserve
+	awaitRoom(false)
 	large := namedTitles(t, 8000, 0)
 	require.Contains(t, c.Refuses("catalog", "import", large), "the disks are too full")
 	c.Wick("catalog", "import", namedTitles(t, 10, 0))
 	c.Wick("catalog", "delete", "--yes", "t00001")
 
 	free()
-	for _, n := range c.Nodes {
-		rig.Await(t, n.ID+" takes copies", func() bool { return c.Nodes[0].Sees(n).Fault == "" })
-	}
+	awaitRoom(true)
 	c.Wick("catalog", "import", large)
 }

@@ -34,15 +34,21 @@ func (g Growth) Allows(bytes uint64) bool { return g.Node == member.None || byte
 
 // AssessGrowth takes the nodes that are up, and the number of members.
 func AssessGrowth(nodes []Node, members int) Growth {
-	sharers := map[uint64]int{}
+	sharers, leastFree := map[uint64]int{}, map[uint64]uint64{}
 	for _, n := range nodes {
-		if n.Ledger.Volume != 0 {
-			sharers[n.Ledger.Volume]++
+		if volume := n.Ledger.Volume; volume != 0 && n.Ledger.Total > 0 {
+			if sharers[volume] == 0 || n.Ledger.Free < leastFree[volume] {
+				leastFree[volume] = n.Ledger.Free
+			}
+			sharers[volume]++
 		}
 	}
 	needed := min(members/2+1, len(nodes))
 	var known []Growth
 	for _, n := range nodes {
+		if free, shared := leastFree[n.Ledger.Volume]; shared { // its nodes measure it at different times
+			n.Ledger.Free = free
+		}
 		if n.Ledger.Total == 0 {
 			needed--
 		} else {
