@@ -40,7 +40,8 @@ func (c Command) MayWaitForRoom() bool {
 	}
 	isPlain := func(e Edit) bool {
 		withdraws, unpins := e.Withdrawn != nil && *e.Withdrawn, e.Warm != nil && !*e.Warm
-		mayCloseOne := len(c.Edits) == 1 && (e.From != nil || e.Until != nil || e.Protection != nil)
+		mayClose := e.From != nil || e.Until != nil || e.Protection != nil
+		mayCloseOne := mayClose && len(c.Edits) == 1
 		return !withdraws && !unpins && !mayCloseOne
 	}
 	return len(c.Delete) == 0 && slices.ContainsFunc(c.Edits, isPlain)

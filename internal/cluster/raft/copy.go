@@ -179,7 +179,8 @@ func (n *Node) restore(source member.ID, chunks *chunkReader) error {
 		n.observed.Store(&at)
 		return nil
 	}
-	if at.Term == 0 || at.Index < n.state.Commit && n.disk.Holds(at) {
+	logLeadsFurther := at.Index < n.state.Commit && n.disk.Holds(at)
+	if at.Term == 0 || logLeadsFurther {
 		return n.replay()
 	}
 	b := n.commitCopied(at)

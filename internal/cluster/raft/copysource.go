@@ -50,7 +50,8 @@ func (n *Node) serveCopy(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, errDiverged.Error(), http.StatusPreconditionFailed)
 		return
 	}
-	needsSnapshot := request.StateOnly || request.After.Index <= n.committedOnDisk() && !n.disk.Holds(request.After)
+	outOfReach := request.After.Index <= n.committedOnDisk() && !n.disk.Holds(request.After)
+	needsSnapshot := request.StateOnly || outOfReach
 	if needsSnapshot {
 		select {
 		case n.snapshots <- struct{}{}:
