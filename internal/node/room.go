@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/sleep"
 )
@@ -20,6 +21,11 @@ func (n *node) diskLooksFull() bool { return n.ledger.InMemory() || !ledger.Repo
 
 // diskFull reports whether a stop could leave less of the ledger on disk than the node has now.
 func (n *node) diskFull() bool { return n.ledger.InMemory() || !ledger.HasRoom(n.Dir) }
+
+func (n *node) roomToGrow() (bytes uint64, fullest member.ID) {
+	growth := n.demand.Room().Growth
+	return growth.Bytes, growth.Node
+}
 
 // awaitRoom restarts a node that started on a full disk, once its ledger can be kept there again.
 func (n *node) awaitRoom(ctx context.Context) {

@@ -44,7 +44,7 @@ func (n *node) routes() http.Handler {
 	mux.Handle(hls.Root, viewers)
 	mux.Handle(signing.Root, viewers)
 	operators := admin.New(admin.Config{
-		Self: n.Self, Cluster: n.Cluster, Ledger: n.ledger, Consensus: n.consensus, Commit: n.commit.Within(n.demand.Room),
+		Self: n.Self, Cluster: n.Cluster, Ledger: n.ledger, Consensus: n.consensus, Commit: n.commit.Within(n.roomToGrow),
 		Coordinator: n.demand, Sources: probes, List: n.sources.List, ReadStart: n.sources.ReadStart, Net: n.net, Life: n.life(), Starts: history.Gather, Setbacks: history.GatherSetbacks, Log: n.Log,
 		Roster: n.roster, Traffic: n.meter, Pruner: n.startPruning(n.meter), Suspects: n.suspects.Titles, AccessLogs: story.New(n.net, accessLog),
 		ReadLease: stoppingLease{n.readLease, n.leaving.Load}, MayAnswer: n.mayAnswer,

@@ -67,7 +67,7 @@ func (c *Client) Commit(ctx context.Context, cmd ledger.Command) (*ledger.Result
 	return c.commit(ctx, cmd, nil)
 }
 
-func (c *Client) commit(ctx context.Context, cmd ledger.Command, room growth) (*ledger.Result, error) {
+func (c *Client) commit(ctx context.Context, cmd ledger.Command, room Room) (*ledger.Result, error) {
 	result, err := c.commitAnySize(ctx, cmd, room)
 	wasStaged := err == nil && result.Repeated && cmd.Answer == nil && result.Answer != nil
 	if wasStaged {
@@ -76,7 +76,7 @@ func (c *Client) commit(ctx context.Context, cmd ledger.Command, room growth) (*
 	return result, err
 }
 
-func (c *Client) commitAnySize(ctx context.Context, cmd ledger.Command, room growth) (*ledger.Result, error) {
+func (c *Client) commitAnySize(ctx context.Context, cmd ledger.Command, room Room) (*ledger.Result, error) {
 	if cmd.Repeatable() && room == nil {
 		return c.commitWhole(ctx, cmd)
 	}

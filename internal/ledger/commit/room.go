@@ -4,8 +4,8 @@ import (
 	"context"
 	"fmt"
 
+	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/ledger"
-	"github.com/wick-cluster/wick/internal/storage/room"
 )
 
 // A log that has no room commits nothing, not even the deletion that would make some. So a change that only adds
@@ -14,35 +14,33 @@ import (
 // Bounded is a Client that refuses such a change unless it fits.
 type Bounded struct {
 	client *Client
-	growth growth
+	room   Room
 }
 
 // Within gives a client that keeps to the ledgers' room.
-func (c *Client) Within(outlook func() room.Outlook) Bounded {
-	return Bounded{c, func() room.Growth { return outlook().Growth }}
-}
+func (c *Client) Within(room Room) Bounded { return Bounded{c, room} }
 
 // Commit is Client.Commit. The result of a change that does not fit says so, and nothing of it is applied.
 func (b Bounded) Commit(ctx context.Context, cmd ledger.Command) (*ledger.Result, error) {
 	if !cmd.MayWaitForRoom() {
 		return b.client.Commit(ctx, cmd)
 	}
-	return b.client.commit(ctx, cmd, b.growth)
+	return b.client.commit(ctx, cmd, b.room)
 }
 
-// growth gives the ledgers' present room. A nil one is unbounded.
-type growth func() room.Growth
+// Room gives the bytes that each ledger may add now, and the node that can spare no more. With no node, there is no bound.
+type Room func() (bytes uint64, fullest member.ID)
 
 // refuse gives a result unless there is room for so many bytes.
-func (g growth) refuse(bytes uint64) *ledger.Result {
-	if g == nil {
+func (r Room) refuse(bytes uint64) *ledger.Result {
+	if r == nil {
 		return nil
 	}
-	left := g()
-	if left.Allows(bytes) {
+	left, fullest := r()
+	if fullest == member.None || bytes <= left {
 		return nil
 	}
 	const mib = 1 << 20
 	return &ledger.Result{Refused: fmt.Sprintf("the disks are too full for this change: it needs %.1f MiB on each node, and %s can spare %.1f MiB. "+
-		`Make room with "wick catalog delete", or give the nodes more disk, and repeat it`, float64(bytes)/mib, left.Node, float64(left.Bytes)/mib)}
+		`Make room with "wick catalog delete", or give the nodes more disk, and repeat it`, float64(bytes)/mib, fullest, float64(left)/mib)}
 }

@@ -5,21 +5,17 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/ledger/merge"
 	"github.com/wick-cluster/wick/internal/media"
-	"github.com/wick-cluster/wick/internal/storage/room"
 )
-
-func leaving(bytes uint64) room.Outlook {
-	return room.Outlook{Growth: room.Growth{Bytes: bytes, Node: 2}}
-}
 
 func TestWithNoRoomOnlyWhatFreesSomeOrEndsAccessIsSent(t *testing.T) {
 	leader, client := newStuttering(t)
 	_, err := client.Commit(t.Context(), ledger.Command{Titles: sourcedTitles(3, 10)})
 	require.NoError(t, err)
-	full := client.Within(func() room.Outlook { return leaving(0) })
+	full := client.Within(func() (uint64, member.ID) { return 0, 2 })
 
 	restored := &merge.State{Titles: []merge.Title{{ID: "old", Revisions: []merge.Revision{{}}}}}
 	for name, cmd := range map[string]ledger.Command{
@@ -51,11 +47,11 @@ func TestWithNoRoomOnlyWhatFreesSomeOrEndsAccessIsSent(t *testing.T) {
 
 func TestALargeChangeIsDroppedIfItsRoomGoesMeanwhile(t *testing.T) {
 	leader, client := newStuttering(t)
-	result, err := client.Within(func() room.Outlook {
+	result, err := client.Within(func() (uint64, member.ID) {
 		if len(leader.ledger.StagedChanges()) > 0 {
-			return leaving(0)
+			return 0, 2
 		}
-		return leaving(1 << 30)
+		return 1 << 30, 2
 	}).Commit(t.Context(), ledger.Command{Titles: sourcedTitles(30, 100<<10)})
 	require.NoError(t, err)
 	require.Contains(t, result.Refused, "too full")

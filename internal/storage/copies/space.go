@@ -25,6 +25,7 @@ func (s *Service) Disk() room.Disk {
 	if !d.Stalled && s.cfg.LedgerStalled != nil && s.cfg.LedgerStalled() { // the node can do nothing for its copies
 		d.Stalled, d.Fault = true, strings.TrimPrefix(d.Fault+", and its ledger stands still", ", and ")
 	}
+	d.Ledger = s.cfg.Store.Space()
 	if s.cfg.LedgerDisk != nil {
 		d.Ledger = s.cfg.LedgerDisk.Space()
 	}

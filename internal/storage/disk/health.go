@@ -31,6 +31,13 @@ var (
 // Health never waits for the disk. A fault clears by itself, provided that Health is polled.
 func (s *Store) Health() room.Disk { return s.monitor.health() }
 
+// Space is the file system's room as of the last Health, which keeps it measured.
+func (s *Store) Space() room.Space {
+	s.monitor.mu.Lock()
+	defer s.monitor.mu.Unlock()
+	return s.monitor.bytes
+}
+
 // Recount sets the bytes that the copies take, from a walk over all of them. Until the next one,
 // Put and Remove keep the figure about right.
 func (s *Store) Recount(bytes uint64) { s.stored.Store(int64(bytes)) }
@@ -83,8 +90,9 @@ type monitor struct {
 	mu      sync.Mutex
 	running map[uint64]time.Time // when each unfinished operation began
 	serial  uint64
-	failure error     // of the last write
-	space   room.Disk // with no fault; its total is zero if unknown
+	failure error      // of the last write
+	space   room.Disk  // with no fault; its total is zero if unknown
+	bytes   room.Space // whatever the inodes allow
 	// fewInodes says that those which are left are kept for the ledger.
 	fewInodes bool
 	probing   bool
@@ -152,7 +160,7 @@ func (m *monitor) measure() bool {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.space.Free, m.space.Total = inodes.limit(usage.AvailBytes, usage.TotalBytes, m.store.fileSizes.mean())
-	m.space.Ledger = room.Space{Volume: m.space.Volume, Free: usage.AvailBytes, Total: usage.TotalBytes}
+	m.bytes = room.Space{Volume: m.space.Volume, Free: usage.AvailBytes, Total: usage.TotalBytes}
 	m.fewInodes = inodes.few()
 	return !m.full()
 }

@@ -29,9 +29,6 @@ type Growth struct {
 	Node  member.ID `cbor:"2,keyasint,omitempty"` // the fullest of that majority
 }
 
-// Allows reports whether the ledgers may add so many bytes.
-func (g Growth) Allows(bytes uint64) bool { return g.Node == member.None || bytes <= g.Bytes }
-
 // AssessGrowth takes the nodes that are up, and the number of members.
 func AssessGrowth(nodes []Node, members int) Growth {
 	sharers, leastFree := map[uint64]int{}, map[uint64]uint64{}

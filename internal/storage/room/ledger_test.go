@@ -29,5 +29,5 @@ func TestLedgersMayGrowAsFarAsAMajorityHasRoom(t *testing.T) {
 	require.EqualValues(t, 16*mib, AssessGrowth(shared, 4).Bytes)
 
 	upgrading := append(ledgers(0), Node{ID: 2}, Node{ID: 3})
-	require.True(t, AssessGrowth(upgrading, 3).Allows(gib), "a node that does not say restricts nothing")
+	require.Zero(t, AssessGrowth(upgrading, 3), "a node that does not say restricts nothing")
 }
