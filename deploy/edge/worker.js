@@ -116,9 +116,13 @@ class Origin {
     }
   }
 
-  /** Has a node answer the viewer's own URL. */
+  /**
+   * Has a node answer the viewer's own URL. That never goes with the token, since a node or a proxy may read a path
+   * otherwise than this function does. Any value of the header makes the reply uncacheable.
+   */
   passOn() {
-    return this.#forward(this.base + this.url.pathname + this.url.search, {}, { cache: "no-store" });
+    const headers = { "X-Wick-Edge": "viewer" };
+    return this.#forward(this.base + this.url.pathname + this.url.search, headers, { cache: "no-store" });
   }
 
   /**
@@ -129,7 +133,7 @@ class Origin {
   sharedFile(token, path) {
     return this.#forward(
       this.sharedRoot + path,
-      { "X-Wick-Grant": token, "X-Wick-Query": this.url.search.slice(1) },
+      { ...this.credential, "X-Wick-Grant": token, "X-Wick-Query": this.url.search.slice(1) },
       CACHED,
     );
   }
@@ -178,7 +182,7 @@ class Origin {
    */
   #forward(to, added, options) {
     const own = [...this.request.headers].filter(([name]) => !name.startsWith("x-wick-"));
-    const headers = [...own, ...Object.entries({ ...this.credential, ...added })];
+    const headers = [...own, ...Object.entries(added)];
     return fetch(to, {
       method: this.request.method,
       headers,

@@ -356,3 +356,28 @@ func TestAFrozenNodeHoldsUpNoRotation(t *testing.T) {
 	c.Heal()
 	c.Coordinator()
 }
+
+func TestARotationWhoseLastStepIsInterruptedIsSaidToBeUnfinished(t *testing.T) {
+	if rig.Simulates(t, TestARotationWhoseLastStepIsInterruptedIsSaidToBeUnfinished) {
+		return
+	}
+	c := rig.Up(t, rig.Options{BytesScale: rig.PackScale})
+	c.Operate("secret", "rotate")
+	c.Operate("restart")
+	c.Nodes[2].Kill()
+	c.Coordinator(c.Nodes[:2]...)
+	rig.Await(t, "the node is seen to be down", func() bool { return c.Nodes[0].Status().NodesUp == 2 })
+	file, err := clusterfile.Load(clusterFile(c))
+	require.NoError(t, err)
+
+	impatient, cancel := context.WithTimeout(t.Context(), 10*time.Second) // less than the dead node's read lease
+	defer cancel()
+	_, err = file.Client(c.Nodes[0].URL, "").FinishRotation(impatient, file.Secret.Authority(), 0)
+	require.ErrorIs(t, err, context.DeadlineExceeded)
+	time.Sleep(time.Minute)
+	require.Contains(t, c.Wick("status"), "A rotation of the secret is unfinished", "with the old token, which still works")
+
+	c.Operate("secret", "rotate", "--finish", "--grace", "0")
+	require.NotContains(t, c.Operate("status"), "A rotation of the secret is unfinished")
+	require.Contains(t, refused(t, "status", "--server", c.Nodes[0].URL, "--token", c.Token), "token is missing or wrong")
+}

@@ -123,11 +123,15 @@ func (h *secretHandler) finishRotation(r *http.Request, req api.AuthorityRequest
 	}
 	_, err = h.submit(r.Context(), func(cmd *ledger.Command) error {
 		_, token, err := h.tokens.nextToken(grace)
-		cmd.Settings = append(cmd.Settings, token)
+		cmd.Settings = append(cmd.Settings, token, ledger.Setting{Name: credentialsOwed})
 		return cmp.Or(err, h.signer.addKeyRotation(cmd, grace))
 	})
 	return result, err
 }
+
+// credentialsOwed is a setting that exists from the revocation of an authority until the admin token and the signing keys
+// are replaced. The wait between those can be cut short, and the rotation is then unfinished.
+const credentialsOwed = "rotation/credentials-owed"
 
 // fileTrustTimeout outlasts the time after which a member that has frozen is said to be down.
 const fileTrustTimeout = 5 * time.Second
@@ -153,7 +157,8 @@ func (h *secretHandler) revokeOutgoing(ctx context.Context, answers map[member.M
 		}
 	}
 	delete(outgoing, h.Net.Authority()) // whatever a holder of the old secret has answered in a member's name
-	if err := h.set(ctx, slices.Collect(maps.Values(outgoing))...); err != nil {
+	owed := ledger.Setting{Name: credentialsOwed, Value: []byte("yes")}
+	if err := h.set(ctx, append(slices.Collect(maps.Values(outgoing)), owed)...); err != nil {
 		return err
 	}
 	return h.takedowns.awaitTakedown(ctx)

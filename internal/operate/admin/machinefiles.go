@@ -81,7 +81,8 @@ func (m *machineFiles) askAfterRotations(ctx context.Context) map[member.Member]
 
 // describe adds what is left to do of a rotation.
 func (m *machineFiles) describe(c *api.Cluster, answers map[member.Member]nodeFiles) {
-	c.HalfRotated = hasSuccessor(m.Ledger, m.Net.Authority()) || len(m.Net.Outgoing()) > 0
+	_, owesCredentials := m.Ledger.Setting(credentialsOwed)
+	c.HalfRotated = owesCredentials || hasSuccessor(m.Ledger, m.Net.Authority()) || len(m.Net.Outgoing()) > 0
 	revoked := RevokedAuthorities(m.Ledger)
 	isOpen := func(authority peer.Authority) bool { return !slices.Contains(revoked, authority) }
 	for _, files := range answers {
