@@ -124,6 +124,7 @@ type Service struct {
 	unheld         atomic.Pointer[unheldCount]
 	unproven       atomic.Int64
 	inOneZone      atomic.Pointer[zoneCount]
+	savedInOneZone atomic.Uint64             // new segments that this node could not move to another zone
 	heldUntil      atomic.Pointer[time.Time] // since commits lag
 	wiped          atomic.Bool               // the disk was empty at the start, and no survey has finished
 	toSweep        chan []stray
@@ -319,7 +320,7 @@ func (v *surveyor) report(ctx context.Context) (complete bool) {
 func (v *surveyor) publish() {
 	v.lost.Store(int64(v.lostHere) - v.regained.Load())
 	v.wiped.Store(false)
-	v.inOneZone.Store(&zoneCount{member.LayoutOf(v.view.members), v.sharingZone})
+	v.inOneZone.Store(&zoneCount{member.LayoutOf(v.view.members), v.sharingZone, v.coveredSaves})
 	if v.lostHere > 0 && v.lostHere != v.lastLost {
 		v.log.Info("this disk has lost copies", "copies", v.lostHere)
 	}

@@ -38,7 +38,7 @@ func (s *Service) spreadFresh(ctx context.Context) {
 	}
 }
 
-// toSpread also forgets the copies that are where they should be, or that no record has come to name.
+// toSpread also forgets the copies that are where they should be or must stay for now, or that no record has come to name.
 func (s *Service) toSpread(view *clusterView, fresh map[disk.Copy]time.Time) (tasks []task) {
 	for c, stored := range fresh {
 		record, mine, _ := s.cfg.Copies.Owes(c) // a survey reports a ledger that can't be read
@@ -47,6 +47,9 @@ func (s *Service) toSpread(view *clusterView, fresh map[disk.Copy]time.Time) (ta
 			tasks = append(tasks, task{Copy: c, duty: d})
 		} else if mine || time.Since(stored) > s.cfg.SweepAfter {
 			delete(fresh, c)
+			if mine && view.leavesZone(view.partner(record.Holders)) { // no other zone can take it now
+				s.savedInOneZone.Add(1)
+			}
 		}
 	}
 	return tasks

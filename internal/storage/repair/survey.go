@@ -25,18 +25,22 @@ type surveyor struct {
 	toShed  int64  // bytes
 	leaving uint64 // bytes of surplus copies
 
-	unlisted    []*disk.UnlistedError  // the folders that the walk missed
-	lookups     int                    // the survey's cost
-	lostHere    int                    // copies that it counted as lost
-	sharingZone uint64                 // segments with both copies in this zone, of which this node should move its own
-	strays      []stray                // for the sweep
-	surplus     []disk.Copy            // whose holders are yet to be asked
-	unrecorded  map[media.TitleID]bool // the titles of copies that are unproven
-	unproven    int                    // and how many such copies there are
+	unlisted     []*disk.UnlistedError  // the folders that the walk missed
+	lookups      int                    // the survey's cost
+	lostHere     int                    // copies that it counted as lost
+	sharingZone  uint64                 // segments with both copies in this zone, of which this node should move its own
+	coveredSaves uint64                 // Service.savedInOneZone as it began
+	strays       []stray                // for the sweep
+	surplus      []disk.Copy            // whose holders are yet to be asked
+	unrecorded   map[media.TitleID]bool // the titles of copies that are unproven
+	unproven     int                    // and how many such copies there are
 }
 
 func (s *Service) newSurveyor(view *clusterView) *surveyor {
-	return &surveyor{round: s.newRound(view), pacer: newPacer(view.up.Len()), damaged: map[disk.Copy]bool{}, unrecorded: map[media.TitleID]bool{}}
+	return &surveyor{
+		round: s.newRound(view), pacer: newPacer(view.up.Len()), coveredSaves: s.savedInOneZone.Load(),
+		damaged: map[disk.Copy]bool{}, unrecorded: map[media.TitleID]bool{},
+	}
 }
 
 // cost is that of a survey that has ended, in lookups.

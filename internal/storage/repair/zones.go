@@ -90,14 +90,15 @@ func (p *clusterView) leavesZone(partner member.ID) bool {
 type zoneCount struct {
 	layout   member.Layout
 	segments uint64
+	covers   uint64 // Service.savedInOneZone as the survey began
 }
 
-// InOneZone is this node's share of the segments that have both copies in one zone, as of its last whole survey.
-// It says nothing of zones that have another layout than the one that the survey went by.
+// InOneZone is this node's share of the segments that have both copies in one zone, as of its last whole survey and the
+// saves since. It says nothing of zones that have another layout than the one that the survey went by.
 func (s *Service) InOneZone() (segments uint64, countedIn member.Layout) {
 	count := s.inOneZone.Load()
 	if count == nil {
 		return 0, 0
 	}
-	return count.segments, count.layout
+	return count.segments + s.savedInOneZone.Load() - count.covers, count.layout
 }

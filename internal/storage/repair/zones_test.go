@@ -9,6 +9,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wick-cluster/wick/internal/cluster/member"
+	"github.com/wick-cluster/wick/internal/ledger"
+	"github.com/wick-cluster/wick/internal/media"
 	"github.com/wick-cluster/wick/internal/storage/copies/copiestest"
 	"github.com/wick-cluster/wick/internal/storage/repair"
 )
@@ -111,6 +114,34 @@ func TestTheFirstNodeOfAReturningZoneIsNotGivenAllThatItMissed(t *testing.T) {
 		require.Equal(t, held, c.Ledger.Held(4))
 		c.SetDown()
 		time.Sleep(5 * grace)
+		c.awaitTwoZones()
+	})
+}
+
+func TestAViewersCopiesInOneZoneAreCountedWithoutASurvey(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := emptyCluster(t, "a@1", "b@1", "c@2")
+		c.tune = func(cfg *repair.Config) { cfg.Poll, cfg.Grace = patience/50, grace } // so surveys are further apart than patience
+		counted := func() (sum uint64) {
+			for _, service := range c.services {
+				segments, _ := service.InOneZone()
+				sum += segments
+			}
+			return sum
+		}
+		c.SetDown(3)
+		c.startAll()
+		time.Sleep(patience / 2)
+
+		s := copiestest.NewSegment(0, size)
+		claim, err := c.Node(2).Save(t.Context(), s.Key, s.Body, media.Playback, member.None)
+		require.NoError(t, err)
+		require.Equal(t, ledger.Accepted, c.Claim(s, claim.Receipts))
+		c.segments = append(c.segments, s)
+		time.Sleep(patience / 10)
+		require.EqualValues(t, 1, counted())
+
+		c.SetDown()
 		c.awaitTwoZones()
 	})
 }
