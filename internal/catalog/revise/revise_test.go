@@ -15,6 +15,7 @@ import (
 	"github.com/wick-cluster/wick/internal/catalog/revise"
 	"github.com/wick-cluster/wick/internal/encode/recipe"
 	"github.com/wick-cluster/wick/internal/media"
+	"github.com/wick-cluster/wick/test/seeded"
 )
 
 // probe plans a file as an encoder would. Each of parts is "720p", "stereo", "silence", "5.1", "AC-3", or the name of a sidecar.
@@ -160,7 +161,7 @@ func TestANameKeepsItsContentAndUnchangedContentItsName(t *testing.T) {
 	some := func(t *rapid.T, names ...string) []string {
 		return slices.Sorted(slices.Values(rapid.SliceOfDistinct(rapid.SampledFrom(names), rapid.ID).Draw(t, "files")))
 	}
-	rapid.Check(t, func(t *rapid.T) {
+	seeded.Check(t, func(t *rapid.T) {
 		files := folder{master: "a"}
 		film := after(t, nil, files.probe(t))
 		contents := map[media.TitleID]string{}
