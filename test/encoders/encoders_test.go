@@ -222,6 +222,19 @@ func TestNodeThatMakesOtherBytesIsFoundOut(t *testing.T) {
 
 	saved.RemadeBy(s.Nodes...)
 	saved.AwaitRepair(honest)
+	assert.Empty(t, honest.Sees(honest).Fault)
+
+	// It takes two wrong results, and in that burst the others may have made nearly all. A lone rebuild goes to its origin.
+	s.Restart(nil) // so that no node has them in memory
+	for key, digest := range saved {
+		for _, n := range s.Nodes {
+			if lost, held := n.Copy(key, digest); held {
+				lost.Delete()
+			}
+		}
+		rig.Saved{key: digest}.RemadeBy(liar)
+	}
+	saved.AwaitRepair(honest)
 	assert.Contains(t, honest.Sees(liar).Fault, "different bytes")
 	assert.Empty(t, honest.Sees(honest).Fault)
 }
