@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -163,4 +164,27 @@ func TestCopiesSpreadAgainWhenTheOtherHostReturns(t *testing.T) {
 	})
 	alone.Start()
 	l.awaitRepair(l.Nodes...)
+}
+
+func TestCopiesArePartedWithin3SecondsOfAHostsReturn(t *testing.T) {
+	if rig.Simulates(t, TestCopiesArePartedWithin3SecondsOfAHostsReturn) {
+		return
+	}
+	c := rig.Up(t, rig.Options{Nodes: 5, BytesScale: rig.FileScale, Flags: []string{"--hosts=2", "--repair-grace=2s"}})
+	byHost := slices.SortedFunc(slices.Values(c.Nodes), func(a, b *rig.Node) int { return strings.Compare(a.Host, b.Host) })
+	lost := slices.DeleteFunc(slices.Clone(c.Nodes), func(n *rig.Node) bool { return n.Host == byHost[2].Host })
+	rest := c.Except(lost...)
+	rig.Kill(lost...)
+	c.Coordinator(rest...)
+	saved := c.Fill(60, rest...)
+	audience := c.Watch()
+	for _, n := range lost {
+		n.Start()
+	}
+	c.Coordinator()
+	time.Sleep(3 * time.Second)
+	for key := range saved {
+		require.True(t, slices.ContainsFunc(rest[0].Holders(key), func(n *rig.Node) bool { return slices.Contains(lost, n) }), "%s", key)
+	}
+	audience.Judge()
 }

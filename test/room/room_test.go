@@ -29,12 +29,6 @@ func TestMain(m *testing.M) { rig.MainWithoutVideo(m) }
 // few viewers, at the lowest rendition, add what these small disks can take for the length of a test.
 var few = []string{"--viewers", "10", "--mix", "1,0,0,0"}
 
-func status(t *testing.T, n *rig.Node) api.Cluster {
-	cluster, err := n.API.Cluster(t.Context())
-	require.NoError(t, err)
-	return cluster
-}
-
 // prewarmOn turns prewarm on for when the nodes next start.
 func prewarmOn(c *rig.Cluster) {
 	for _, n := range c.Nodes {
@@ -47,7 +41,7 @@ func awaitQuiet(t *testing.T, c *rig.Cluster, what string, quiet time.Duration) 
 	var saved uint64
 	var since time.Time
 	rig.Await(t, what, func() bool {
-		if now := status(t, c.Nodes[0]).SavedSegments; now != saved {
+		if now := c.Nodes[0].Overview().SavedSegments; now != saved {
 			saved, since = now, time.Now()
 		}
 		return saved > 0 && time.Since(since) > quiet
@@ -83,7 +77,26 @@ func TestPrewarmLeavesRoomToLoseTheLargestHost(t *testing.T) {
 		n.Start()
 	}
 	c.Coordinator()
+	awaitTwoHosts(t, rest)
 	audience.Judge()
+}
+
+// awaitTwoHosts waits until no segment on these nodes has all its holders on one host. No time is promised for that.
+// TestCopiesArePartedWithin3SecondsOfAHostsReturn holds one.
+func awaitTwoHosts(t *testing.T, nodes []*rig.Node) {
+	var keys []media.Key
+	for _, n := range nodes {
+		for _, held := range n.Copies() {
+			keys = append(keys, held.Key)
+		}
+	}
+	rig.Await(t, "no segment has all its copies on one host", func() bool {
+		keys = slices.DeleteFunc(keys, func(key media.Key) bool {
+			holders := nodes[0].Holders(key)
+			return len(holders) == 0 || slices.ContainsFunc(holders, func(n *rig.Node) bool { return n.Host != holders[0].Host })
+		})
+		return len(keys) == 0
+	})
 }
 
 func TestALaptopsDiskCountsOnceAndStaysItsUsers(t *testing.T) {
@@ -95,13 +108,13 @@ func TestALaptopsDiskCountsOnceAndStaysItsUsers(t *testing.T) {
 	awaitQuiet(t, c, "prewarm has stopped", 3*time.Second)
 	require.Greater(t, disk.Free(), int64(size/2))
 	require.Less(t, disk.Free(), int64(size*3/4), "prewarm takes its share")
-	require.Zero(t, status(t, c.Nodes[0]).Room.Lasts, "prewarm stops by itself, so it sets no date")
-	require.InEpsilon(t, disk.Free(), status(t, c.Nodes[0]).Room.Bytes, 0.12, "all but the ledger's reserve")
+	require.Zero(t, c.Nodes[0].Overview().Room.Lasts, "prewarm stops by itself, so it sets no date")
+	require.InEpsilon(t, disk.Free(), c.Nodes[0].Overview().Room.Bytes, 0.12, "all but the ledger's reserve")
 
 	c.Wick("catalog", "import", c.WriteFile("premiere.csv", "id,duration\npremiere,20\n"))
 	c.Wick("warm", "premiere")
 	rig.Await(t, "a pinned title is saved all the same", func() bool {
-		return c.Nodes[0].Record(media.Key{Title: "premiere", Rendition: media.R1080, Index: 4}).Saved && len(status(t, c.Nodes[0]).Warming) == 0
+		return c.Nodes[0].Record(media.Key{Title: "premiere", Rendition: media.R1080, Index: 4}).Saved && len(c.Nodes[0].Overview().Warming) == 0
 	})
 
 	began, before := time.Now(), disk.Free()
@@ -114,7 +127,7 @@ func TestALaptopsDiskCountsOnceAndStaysItsUsers(t *testing.T) {
 		})
 	})
 	require.Contains(t, c.Wick("status"), "for new copies, which lasts")
-	require.True(t, status(t, c.Nodes[0]).Room.Burst, "so it is a warning only in its last hour")
+	require.True(t, c.Nodes[0].Overview().Room.Burst, "so it is a warning only in its last hour")
 }
 
 func TestOneMoreMachineIsEnoughForAFullCluster(t *testing.T) {
@@ -173,7 +186,7 @@ func TestOneMoreMachineIsEnoughForAFullCluster(t *testing.T) {
 		_ = join.Wait()
 	})
 	rig.Await(t, "every node has room again", func() bool {
-		cluster := status(t, c.Nodes[0])
+		cluster := c.Nodes[0].Overview()
 		return len(cluster.Nodes) == 4 && !cluster.Room.Closed && !slices.ContainsFunc(cluster.Nodes, func(n api.Node) bool { return !n.Up || n.Fault != "" })
 	})
 	end()

@@ -35,7 +35,7 @@ func TestViewersPlayOnWhileEveryDiskIsFull(t *testing.T) {
 
 	free()
 	rig.Await(t, "there is room", func() bool {
-		return !slices.ContainsFunc(c.Nodes, func(n *rig.Node) bool { return status(t, n).Room.Closed })
+		return !slices.ContainsFunc(c.Nodes, func(n *rig.Node) bool { return n.Overview().Room.Closed })
 	})
 	got.ServedBy(c.Nodes...)
 }
