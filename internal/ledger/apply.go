@@ -286,14 +286,8 @@ func (t *txn) adopt(a *Adoption) (Verdict, error) {
 			r.Holders = append(r.Holders, n)
 		}
 	}
-	// A backup from before the pruning names copies that are gone, and repair would encode them all again.
-	kept, isPruned, err := t.ledger.Pruned(a.Key)
-	staysPruned := isPruned && kept.Digest == r.Digest && !t.deleted(a.Key.Title)
-	if staysPruned || err != nil {
-		return Duplicate, err
-	}
-	if r.Facts.Pruned {
-		r.Holders, r.Facts.Archived = nil, false
+	if r.Facts.Pruned { // it brings a hash, and no licence to delete a copy
+		r.Holders, r.Facts.Archived, r.Facts.PrunedIn = nil, false, member.Unnamed
 	}
 	return t.create(a.Key, r)
 }
@@ -326,11 +320,10 @@ func (t *txn) create(key media.Key, r Record) (Verdict, error) {
 	case err != nil:
 		return Unknown, err
 	case kept.Facts.Pruned:
-		return t.saveAgain(key, kept, r.Digest, r.Holders)
+		return t.saveAgain(key, kept, r)
 	case r.Facts.Pruned:
 		t.ledger.coverage.prune(saved, place)
 		t.write(key, r)
-		t.change.Pruned = true
 	case len(r.Holders) < minCopies && !r.Evicted():
 		return BadCopies, nil
 	default:
@@ -353,7 +346,7 @@ func (t *txn) move(m *Move) (Verdict, error) {
 		var isPruned bool
 		r, isPruned, err = t.ledger.Pruned(m.Key)
 		if isPruned { // while it was being encoded again, for a viewer perhaps
-			return t.saveAgain(m.Key, r, m.Digest, t.addHoldersWithReceipts(nil, m.Add))
+			return t.saveAgain(m.Key, r, Record{Digest: m.Digest, Holders: t.addHoldersWithReceipts(nil, m.Add)})
 		}
 	}
 	if verdict != Accepted {

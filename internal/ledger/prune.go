@@ -20,6 +20,8 @@ type Pruning struct {
 	_     struct{} `cbor:",toarray"`
 	First media.Key
 	Count uint32
+	// History is the sender's, and becomes Facts.PrunedIn.
+	History member.History
 }
 
 // Dropped is what a command's prunings took off the disks.
@@ -28,27 +30,30 @@ type Dropped struct {
 	Bytes    int64 `cbor:"2,keyasint,omitempty"` // of all copies
 }
 
-// prune passes over a track that has been warmed, or has become suspect, since its sender looked.
+// prune passes over a track that has been warmed, or has become suspect or broken, since its sender looked.
 func (t *txn) prune(prunings []Pruning, dropped *Dropped) error {
 	left := uint32(PruneStep)
 	for _, p := range prunings {
-		name, count := p.First.Title, min(p.Count, left)
-		left -= count
+		name := p.First.Title
+		p.Count = min(p.Count, left)
+		left -= p.Count
 		listed, err := listingOf(t.ledger.db, name)
 		if err != nil {
 			return err
 		}
-		if listed.Warm || t.settings.get(SuspectPrefix+string(name)) != nil || t.deleted(name) {
+		isInDoubt := t.settings.get(SuspectPrefix+string(name)) != nil || t.settings.get(BrokenPrefix+string(name)) != nil
+		if listed.Warm || isInDoubt || t.deleted(name) {
 			continue
 		}
-		if err := t.pruneTrack(p.First, count, dropped); err != nil {
+		if err := t.pruneTrack(p, dropped); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (t *txn) pruneTrack(first media.Key, count uint32, dropped *Dropped) error {
+func (t *txn) pruneTrack(p Pruning, dropped *Dropped) error {
+	first := p.First
 	saved, err := t.ledger.coverageOf(first.Title)
 	if saved == nil {
 		return err
@@ -57,7 +62,7 @@ func (t *txn) pruneTrack(first media.Key, count uint32, dropped *Dropped) error 
 	if !exists {
 		return nil
 	}
-	records, err := t.ledger.TrackRecords(first, min(count, saved.segments-first.Index))
+	records, err := t.ledger.TrackRecords(first, min(p.Count, saved.segments-first.Index))
 	for i, r := range records {
 		if len(r.Holders) == 0 {
 			continue
@@ -65,7 +70,7 @@ func (t *txn) pruneTrack(first media.Key, count uint32, dropped *Dropped) error 
 		dropped.Segments++
 		dropped.Bytes += int64(r.Size) * int64(len(r.Holders))
 		if !r.Facts.Archived { // or else it is only evicted again, and needs no encode to come back
-			r.Facts.Pruned = true
+			r.Facts.Pruned, r.Facts.PrunedIn = true, p.History
 			t.ledger.coverage.prune(saved, from+uint32(i))
 			t.records--
 		}
@@ -75,18 +80,21 @@ func (t *txn) pruneTrack(first media.Key, count uint32, dropped *Dropped) error 
 	return err
 }
 
-// saveAgain gives holders to a pruned segment, under the present epoch.
-func (t *txn) saveAgain(key media.Key, pruned Record, digest media.Digest, holders []member.ID) (Verdict, error) {
+// saveAgain gives a pruned segment the holders of another record, or its place in the archive, under the present epoch.
+func (t *txn) saveAgain(key media.Key, pruned, found Record) (Verdict, error) {
 	saved, err := t.ledger.coverageOf(key.Title)
 	switch {
 	case saved == nil:
 		return Unknown, err
-	case digest != pruned.Digest:
+	case found.Digest != pruned.Digest:
 		return Conflict, nil
-	case len(holders) < minCopies:
+	case found.Facts.Pruned:
+		return Duplicate, nil
+	case len(found.Holders) < minCopies && !found.Evicted():
 		return BadCopies, nil
 	}
-	pruned.Holders, pruned.Epoch, pruned.Facts.Pruned = holders, t.term, false
+	pruned.Holders, pruned.Epoch = found.Holders, t.term
+	pruned.Facts = Facts{Checksum: pruned.Facts.Checksum, Archived: found.Facts.Archived}
 	place, _ := saved.place(key.Rendition, key.Index) // it has been saved before
 	t.addRecord(key, pruned, saved, place)
 	return Accepted, nil
@@ -104,15 +112,6 @@ func (l *Ledger) Pruned(key media.Key) (Record, bool, error) {
 		return Record{}, false, err
 	}
 	return r, true, nil
-}
-
-// HasHash reports whether a segment is saved or pruned.
-func (l *Ledger) HasHash(key media.Key) (bool, error) {
-	if _, saved, err := l.Record(key); saved || err != nil {
-		return saved, err
-	}
-	_, pruned, err := l.Pruned(key)
-	return pruned, err
 }
 
 // IsPruned reports whether a revision has pruned segments, and nobody has begun to play it since: no track's first

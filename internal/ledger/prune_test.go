@@ -40,7 +40,12 @@ func (m *pruneModel) draw() (c Command, want Result) {
 		c.Prune = []Pruning{{First: key, Count: m.random.Uint32N(2 * prunedSegments)}}
 		want.Pruned = m.prune(c.Prune[0])
 	case kind == 1 && len(m.earlier) > 0:
-		c.Adopt, want.Adopted = []Adoption{m.earlier[m.random.IntN(len(m.earlier))]}, []Verdict{Duplicate}
+		found := m.earlier[m.random.IntN(len(m.earlier))]
+		c.Adopt, want.Adopted = []Adoption{found}, []Verdict{Duplicate}
+		if m.records[found.Key].Facts.Pruned && !found.Record.Facts.Pruned { // copies win over the lack of them
+			found.Record.Epoch = term
+			m.records[found.Key], want.Adopted = found.Record, []Verdict{Accepted}
+		}
 	case kind == 2 && !known:
 		m.records[key] = Record{Digest: made.Digest, Size: made.Size, Facts: Facts{Pruned: true}}
 		c.Adopt, want.Adopted = []Adoption{{Key: key, Record: m.records[key]}}, []Verdict{Accepted}
@@ -167,6 +172,7 @@ func TestATitleThatIsWarmedOrSuspectMeanwhileIsNotPruned(t *testing.T) {
 	for _, meanwhile := range []Command{
 		{Edits: []Edit{{ID: "film", Warm: new(true)}}},
 		{Settings: []Setting{{Name: SuspectPrefix + "film", Value: []byte("n2")}}},
+		{Settings: []Setting{{Name: BrokenPrefix + "film", Value: []byte{0xa0}}}},
 	} {
 		f := fixture{OpenMemory(), t}.seeded()
 		f.claim(claim(film(0), "body", 1, 2))

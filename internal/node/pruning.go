@@ -9,7 +9,10 @@ import (
 )
 
 func (n *node) startPruning(meter *traffic.Meter) *prune.Pruner {
-	pruner := &prune.Pruner{Ledger: n.ledger, Encoder: n.encoder, History: n.consensus.History, LastPlays: meter.LastPlays, MayLoseLadders: n.mayLoseLadders}
+	pruner := &prune.Pruner{
+		Ledger: n.ledger, Encoder: n.encoder, Reread: n.sources.Reread, History: n.consensus.History,
+		LastPlays: meter.LastPlays, MayLoseLadders: n.mayLoseLadders,
+	}
 	schedule := prune.Schedule{
 		Pruner: pruner, Commit: n.commitAndCatchUp, Log: n.Log,
 		After: func() time.Duration { return n.settings().PruneAfter },

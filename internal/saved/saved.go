@@ -41,6 +41,9 @@ type Facts struct {
 	Archived bool           `cbor:"2,keyasint,omitempty"` // an archive holds the bytes
 	// Pruned says that only the hash is kept. The segment is then unsaved, and few reads of a ledger show its record.
 	Pruned bool `cbor:"3,keyasint,omitempty"`
+	// PrunedIn is the history in which it was shown that the bytes can be made again. Only there may copies be
+	// deleted on the record's word: any other may have lost the news that the segment was saved again.
+	PrunedIn member.History `cbor:"4,keyasint,omitempty"`
 }
 
 // plainRecord is a record on the wire, where it is an array. Facts, if there are any, are a fifth element.

@@ -1,9 +1,9 @@
 // Package prune drops the copies of titles that nobody watches. The ledger keeps their hashes (ledger/prune.go), so a
 // viewer who comes later gets the same bytes, encoded again.
 //
-// That rests on the encoder and the source. So a title is pruned only if nothing is known against them, and if a
-// trial has just given one of its recorded hashes (safety.go). calendar.go says for how long a title has been on
-// offer, and schedule.go obeys the setting prune-after.
+// That rests on the encoder and the source. So a title is pruned only if nothing is known against them, a trial of each
+// track has just given a recorded hash, and each file has just been read whole (safety.go). calendar.go says for how
+// long a title has been on offer, and schedule.go obeys the setting prune-after.
 package prune
 
 import (
@@ -29,8 +29,10 @@ const longestViewing = 24 * time.Hour
 
 // Pruner is one node's means to prune.
 type Pruner struct {
-	Ledger    *ledger.Ledger
-	Encoder   encode.Encoder
+	Ledger  *ledger.Ledger
+	Encoder encode.Encoder
+	// Reread reads a file whole, past every cache, and fails unless it has the record's digest.
+	Reread    func(context.Context, *media.Source) (media.Source, error)
 	History   func() member.History
 	LastPlays func(context.Context, []media.TitleID) (last []traffic.LastPlay, missing []member.ID)
 	// MayLoseLadders, if set, reports whether replaced quick rungs must stay, for the viewers who come after a great loss.
@@ -46,7 +48,7 @@ type Order struct {
 	// Idle, if set, keeps the titles that have neither expired nor been idle for so long. Those lose only the
 	// quick tracks that a prepared ladder has replaced.
 	Idle time.Duration
-	// Commit is nil for a dry run, which makes no trials either.
+	// Commit is nil for a dry run, which makes no trials and reads no files.
 	Commit Commit
 	// Deadline, if set, is when to begin no further title.
 	Deadline time.Time
@@ -144,7 +146,7 @@ func (p *Pruner) pruneTitle(ctx context.Context, title *media.Title, only []medi
 	}
 	for step := range slices.Chunk(slices.SortedFunc(maps.Keys(held), media.Key.Compare), ledger.PruneStep) {
 		var dropped ledger.Dropped
-		dropped, err = drop(ctx, step, held, commit)
+		dropped, err = p.drop(ctx, step, held, commit)
 		if err != nil {
 			break
 		}
@@ -177,11 +179,11 @@ func (p *Pruner) heldSegments(ctx context.Context, id media.TitleID, only []medi
 }
 
 // drop prunes some segments, which are in order, in one command. Without commit it only counts them.
-func drop(ctx context.Context, keys []media.Key, held map[media.Key]ledger.Record, commit Commit) (expected ledger.Dropped, _ error) {
+func (p *Pruner) drop(ctx context.Context, keys []media.Key, held map[media.Key]ledger.Record, commit Commit) (expected ledger.Dropped, _ error) {
 	var runs []ledger.Pruning
 	for i, key := range keys {
 		if i == 0 || key != keys[i-1].At(keys[i-1].Index+1) {
-			runs = append(runs, ledger.Pruning{First: key})
+			runs = append(runs, ledger.Pruning{First: key, History: p.History()})
 		}
 		runs[len(runs)-1].Count++
 		expected.Segments++

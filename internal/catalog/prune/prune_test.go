@@ -71,7 +71,7 @@ func TestATitleThatMayNotComeBackKeepsItsCopies(t *testing.T) {
 		}
 		_, _ = commit(t.Context(), cmd)
 
-		pruner := &Pruner{Ledger: l, Encoder: c.encoder, History: func() member.History { return 1 }}
+		pruner := &Pruner{Ledger: l, Encoder: c.encoder, Reread: intact, History: func() member.History { return 1 }}
 		report, err := pruner.Prune(t.Context(), Order{Titles: []*media.Title{title}, Commit: commit})
 		require.NoError(t, err)
 		if c.reason == "" {

@@ -13,6 +13,7 @@ import (
 	"github.com/wick-cluster/wick/internal/encode/recipe"
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/media"
+	"github.com/wick-cluster/wick/internal/source"
 )
 
 // A trial that gets no idle time, or no answer from its source, ends after trialPatience and trialFactor times its price.
@@ -27,48 +28,51 @@ func unsafef(format string, args ...any) error { return unsafeError(fmt.Sprintf(
 
 const encodeAgain = `"wick catalog import --replace --reencode" gives it new tracks, and "wick catalog delete --old-revisions" drops these`
 
-// maker is what some of a title's segments would be encoded again by.
-type maker struct {
-	file, build string
-	kind        media.Kind
-	form        media.Form
-}
-
 type trial struct {
 	plan *media.Plan
 	key  media.Key
 }
 
 // checkSafety fails with an unsafeError unless the held segments of a title may go.
-func (p *Pruner) checkSafety(ctx context.Context, title *media.Title, held map[media.Key]ledger.Record, isWhole, withTrials bool) error {
+func (p *Pruner) checkSafety(ctx context.Context, title *media.Title, held map[media.Key]ledger.Record, isWhole, withProof bool) error {
 	if err := p.checkUnwarmed(title, isWhole); err != nil {
 		return err
 	}
-	trials := map[maker]trial{} // the cheapest segment of each
-	var track media.Key
+	var trials []trial // the first held segment of each track
 	for _, key := range slices.SortedFunc(maps.Keys(held), media.Key.Compare) {
-		if key.At(0) == track {
+		if len(trials) > 0 && key.At(0) == trials[len(trials)-1].key.At(0) {
 			continue
 		}
-		track = key.At(0)
 		plan, err := p.reliablePlan(key.Title)
 		if err != nil {
 			return err
 		}
-		m := maker{build: plan.BuildFor(key.Rendition), kind: key.Rendition.Kind(), form: key.Rendition.Form()}
-		if plan.Source != nil {
-			m.file = plan.Source.Location + plan.Source.Fingerprint
-		}
-		if other, has := trials[m]; !has || key.Rendition < other.key.Rendition {
-			trials[m] = trial{plan, key}
-		}
+		trials = append(trials, trial{plan, key})
 	}
-	if !withTrials {
+	if !withProof {
 		return nil
 	}
-	for _, t := range slices.SortedFunc(maps.Values(trials), func(a, b trial) int { return a.key.Compare(b.key) }) {
+	for _, t := range trials {
 		if err := p.try(ctx, t, held[t.key].Digest); err != nil {
 			return err
+		}
+	}
+	return p.checkSources(ctx, trials)
+}
+
+// checkSources reads each track's file whole, from its store. A trial vouches only for the encoder and for a file of
+// subtitles: it needs a few blocks of a master, and may find those in a cache. Nor will a file's size and time do,
+// since damage need not change them.
+func (p *Pruner) checkSources(ctx context.Context, trials []trial) error {
+	read := map[[2]string]bool{}
+	for _, t := range trials {
+		file := t.plan.Source
+		if file == nil || read[[2]string{file.Location, string(file.Digest)}] {
+			continue
+		}
+		read[[2]string{file.Location, string(file.Digest)}] = true
+		if _, err := p.Reread(ctx, file); err != nil {
+			return cmp.Or(ctx.Err(), unsafef("its source could not be verified: %v", source.Name(file.Location, err)))
 		}
 	}
 	return nil
@@ -98,6 +102,9 @@ func (p *Pruner) reliablePlan(name media.TitleID) (*media.Plan, error) {
 	plan := &owner.Plan
 	if _, isSuspect := p.Ledger.Setting(ledger.SuspectPrefix + string(name)); isSuspect {
 		return nil, unsafef("a node that made wrong bytes has worked on it: %s", encodeAgain)
+	}
+	if _, isBroken := p.Ledger.Setting(ledger.BrokenPrefix + string(name)); isBroken {
+		return nil, unsafef(`it is broken: "wick status" says why`)
 	}
 	if plan.Source == nil {
 		return plan, nil

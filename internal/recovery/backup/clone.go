@@ -57,7 +57,7 @@ func (r *Restore) copyAll(ctx context.Context, archive Archive, segments []ledge
 	var copies errgroup.Group
 	for i, a := range segments {
 		copies.Go(func() error {
-			known, err := r.into.Ledger.HasHash(a.Key)
+			_, known, err := r.into.Ledger.Record(a.Key)
 			found[i] = known
 			if err != nil || !r.lacks(a.Key) {
 				return err

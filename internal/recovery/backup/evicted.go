@@ -82,7 +82,7 @@ func (r *Restore) search(ctx context.Context, archive Archive, folder ledger.Arc
 
 // lacks counts a failed read as no.
 func (r *Restore) lacks(key media.Key) bool {
-	if has, err := r.into.Ledger.HasHash(key); has || err != nil {
+	if _, has, err := r.into.Ledger.Record(key); has || err != nil {
 		return false
 	}
 	_, known, _ := r.into.Ledger.Title(key.Title)

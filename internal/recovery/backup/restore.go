@@ -313,6 +313,13 @@ type adopter struct {
 }
 
 func (a *adopter) add(record ledger.Adoption) error {
+	// The holders of a pruned segment have dropped their copies, and repair would encode them all again. A node that
+	// does have one records it by itself.
+	if _, isPruned, err := a.into.Ledger.Pruned(record.Key); err != nil {
+		return err
+	} else if isPruned {
+		record.Record.Holders, record.Record.Facts.Pruned = nil, !record.Record.Facts.Archived
+	}
 	a.pending = append(a.pending, record)
 	if len(a.pending) < batch {
 		return nil

@@ -130,7 +130,7 @@ const (
 	Unsaved                 // this history proves that these bytes were never saved
 	Unproven                // it has no record, but another history may have saved it
 	Deleted                 // an operator deleted its title
-	Pruned                  // an operator has had its segment's copies dropped
+	Pruned                  // an operator has had its segment's copies dropped, in this history
 )
 
 // Judge looks up a copy's record. The verdict is Unproven if that fails.
@@ -146,7 +146,7 @@ func (s *Service) Judge(c disk.Copy) (ledger.Record, Verdict, error) {
 		return r, Surplus, nil
 	case s.cfg.Ledger.Deleted(c.Key.Title):
 		return r, Deleted, nil
-	case r.Facts.Pruned && r.Digest == c.Digest:
+	case r.Facts.Pruned && r.Digest == c.Digest && r.Facts.PrunedIn == s.History():
 		return r, Pruned, nil
 	case err != nil || s.Provenance.IsUnproven(c.Key.Title): // asked last, since the history changes before the records do
 		return r, Unproven, err

@@ -479,7 +479,7 @@ func pruningLeavesTheArchive(t *testing.T, c archived) {
 	c.awaitRest()
 	var cmd ledger.Command
 	for _, s := range c.segments {
-		cmd.Prune = append(cmd.Prune, ledger.Pruning{First: s.Key, Count: 1})
+		cmd.Prune = append(cmd.Prune, ledger.Pruning{First: s.Key, Count: 1, History: c.History()})
 	}
 	require.Equal(t, len(c.segments), c.Apply(cmd).Pruned.Segments)
 	for id := range c.services {

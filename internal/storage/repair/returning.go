@@ -133,14 +133,14 @@ func (s *Service) recordTrack(ctx context.Context, name media.TitleID) error {
 	}
 	s.cfg.Copies.AwaitRecorders(ctx)
 	return s.recordListed(ctx, func(folder ledger.Archive, visit func(ledger.Object) bool) error {
-		return s.cfg.Archive.ListTrack(ctx, folder, name, s.lacksHash, visit)
+		return s.cfg.Archive.ListTrack(ctx, folder, name, s.isUnsaved, visit)
 	})
 }
 
 // recordIfEvicted runs before each save. A bucket that fails stops no viewer, so the save goes on regardless.
 func (s *Service) recordIfEvicted(ctx context.Context, key media.Key) {
 	_, fault := s.cfg.Archive.State() // earlier folders can be read before this node's own is listed
-	if !s.cfg.Ledger.ArchiveIsUnsearched() || fault != "" || !s.lacksHash(key) {
+	if !s.cfg.Ledger.ArchiveIsUnsearched() || fault != "" || !s.isUnsaved(key) {
 		return
 	}
 	ctx, cancel := context.WithTimeout(ctx, lookupPatience)
@@ -150,10 +150,10 @@ func (s *Service) recordIfEvicted(ctx context.Context, key media.Key) {
 	})
 }
 
-// lacksHash counts a failed read as yes, since the ledger refuses a second record anyway.
-func (s *Service) lacksHash(key media.Key) bool {
-	known, _ := s.cfg.Ledger.HasHash(key)
-	return !known
+// isUnsaved counts a failed read as yes, since the ledger refuses a second record anyway.
+func (s *Service) isUnsaved(key media.Key) bool {
+	_, saved, _ := s.cfg.Ledger.Record(key)
+	return !saved
 }
 
 // recordListed gives records to the objects that a listing finds in any of this cluster's folders.

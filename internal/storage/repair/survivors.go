@@ -10,11 +10,12 @@ import (
 	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/media"
+	"github.com/wick-cluster/wick/internal/storage/copies"
 	"github.com/wick-cluster/wick/internal/storage/copies/client"
 	"github.com/wick-cluster/wick/internal/storage/disk"
 )
 
-// recorder gives records back to the copies that outlived their ledger.
+// recorder gives records back to the copies that outlived their ledger, even if an earlier history had pruned them.
 type recorder struct {
 	*Service
 	history member.History
@@ -118,7 +119,9 @@ func (r *recorder) recordAll(ctx context.Context, titles map[media.TitleID]bool)
 		if err != nil || !titles[c.Key.Title] {
 			continue
 		}
-		if known, err := r.cfg.Ledger.HasHash(c.Key); known || err != nil {
+		kept, verdict, err := r.cfg.Copies.Judge(c)
+		hasOtherHash := kept.Size > 0 && kept.Digest != c.Digest
+		if verdict != copies.Unproven || hasOtherHash || err != nil {
 			continue
 		}
 		batch = append(batch, c)

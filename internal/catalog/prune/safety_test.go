@@ -3,6 +3,8 @@ package prune
 import (
 	"context"
 	"errors"
+	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 	"time"
@@ -16,6 +18,7 @@ import (
 	"github.com/wick-cluster/wick/internal/known"
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/media"
+	"github.com/wick-cluster/wick/internal/source"
 )
 
 // shelf is a ledger with one film, whose first segment of each track is saved.
@@ -54,10 +57,14 @@ func (s shelf) commit(_ context.Context, cmd ledger.Command) (*ledger.Result, er
 }
 
 // isPassedOver prunes the film's newest revision.
-func (s shelf) isPassedOver(e encode.Encoder) bool {
+func (s shelf) isPassedOver(e encode.Encoder) bool { return s.isPassedOverWith(e, intact) }
+
+func intact(_ context.Context, file *media.Source) (media.Source, error) { return *file, nil }
+
+func (s shelf) isPassedOverWith(e encode.Encoder, reread func(context.Context, *media.Source) (media.Source, error)) bool {
 	newest, _, err := s.Newest("film")
 	require.NoError(s.t, err)
-	pruner := &Pruner{Ledger: s.Ledger, Encoder: e, History: func() member.History { return 1 }}
+	pruner := &Pruner{Ledger: s.Ledger, Encoder: e, Reread: reread, History: func() member.History { return 1 }}
 	report, err := pruner.Prune(s.t.Context(), Order{Titles: []*media.Title{newest}, Commit: s.commit})
 	require.NoError(s.t, err)
 	return len(report.PassedOver) > 0
@@ -66,8 +73,31 @@ func (s shelf) isPassedOver(e encode.Encoder) bool {
 func TestABrokenTitleKeepsItsCopies(t *testing.T) {
 	s := newShelf(t)
 	_, _ = s.commit(t.Context(), ledger.Command{Settings: []ledger.Setting{{Name: ledger.BrokenPrefix + "film", Value: []byte{0xa0}}}})
-	kept := s.isPassedOver(encoder{body: "saved"})
-	known.Bug(t, "Should be true", func(t require.TestingT) { require.True(t, kept) })
+	require.True(t, s.isPassedOver(encoder{body: "saved"}))
+}
+
+// The trials pass, as they do if their blocks are in a cache, or the damage lies further on.
+func TestATitleKeepsItsCopiesUnlessItsStoreHasTheWholeFile(t *testing.T) {
+	file := filepath.Join(t.TempDir(), "film.mp4")
+	require.NoError(t, os.WriteFile(file, make([]byte, 9<<20), 0o600))
+	written := time.Unix(1e9, 0)
+	require.NoError(t, os.Chtimes(file, written, written))
+	library := source.NewLibrary(source.Config{})
+	defer library.Close()
+	examined, err := library.Examine(t.Context(), file)
+	require.NoError(t, err)
+	defer examined.Close()
+	imported := examined.Record()
+	reread := func(ctx context.Context, _ *media.Source) (media.Source, error) { return library.Reread(ctx, &imported) }
+	require.False(t, newShelf(t).isPassedOverWith(encoder{body: "saved"}, reread))
+
+	rotten := make([]byte, 9<<20)
+	rotten[7_654_321] = 1
+	require.NoError(t, os.WriteFile(file, rotten, 0o600))
+	require.NoError(t, os.Chtimes(file, written, written))
+	require.True(t, newShelf(t).isPassedOverWith(encoder{body: "saved"}, reread))
+	require.NoError(t, os.Remove(file))
+	require.True(t, newShelf(t).isPassedOverWith(encoder{body: "saved"}, reread))
 }
 
 // lacking is an encoder that finds one track's file gone.
@@ -83,11 +113,12 @@ func (l lacking) Prepare(p encode.Part, done func([]byte, error)) encode.Task {
 	return l.encoder.Prepare(p, done)
 }
 
-func TestATitleKeepsItsCopiesWhicheverSubtitleFileIsGone(t *testing.T) {
+func TestATitleKeepsItsCopiesWhicheverTrackCannotBeMade(t *testing.T) {
 	s := newShelf(t, "en.srt", "fr.srt")
-	require.True(t, s.isPassedOver(lacking{encoder{body: "saved"}, media.Subtitles.Track(0)}))
-	kept := s.isPassedOver(lacking{encoder{body: "saved"}, media.Subtitles.Track(1)})
-	known.Bug(t, "Should be true", func(t require.TestingT) { require.True(t, kept) })
+	for _, track := range s.film.Plan.Listed {
+		require.True(t, s.isPassedOver(lacking{encoder{body: "saved"}, track.Rendition}), track.Rendition)
+	}
+	require.False(t, s.isPassedOver(encoder{body: "saved"}))
 }
 
 func TestATitleThatWasWarmedForItsPreparedLadderKeepsItsCopiesInANewRevision(t *testing.T) {
