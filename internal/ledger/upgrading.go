@@ -66,7 +66,8 @@ func (l *Ledger) Encode(c Command) ([]byte, error) {
 func (c Command) isNew() bool {
 	return c.AfterUpgrade ||
 		len(c.Reassign) > 0 ||
-		len(c.Prune) > 0 || slices.ContainsFunc(c.Adopt, func(a Adoption) bool { return a.Record.Facts.Pruned }) ||
+		len(c.Prune) > 0 ||
+		slices.ContainsFunc(c.Adopt, func(a Adoption) bool { return a.Record.Facts.Pruned || a.Record.Facts.PrunedIn != member.Unnamed }) ||
 		c.Shares != nil || c.Authority != nil ||
 		c.hasFilesOfVersion10() ||
 		slices.ContainsFunc(c.Settings, func(s Setting) bool { return strings.HasPrefix(s.Name, WarmPreparedPrefix) }) ||

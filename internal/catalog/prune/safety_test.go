@@ -88,7 +88,9 @@ func TestATitleKeepsItsCopiesUnlessItsStoreHasTheWholeFile(t *testing.T) {
 	require.NoError(t, err)
 	defer examined.Close()
 	imported := examined.Record()
-	reread := func(ctx context.Context, _ *media.Source) (media.Source, error) { return library.Reread(ctx, &imported) }
+	reread := func(ctx context.Context, _ *media.Source) (media.Source, error) {
+		return library.Reread(ctx, &imported)
+	}
 	require.False(t, newShelf(t).isPassedOverWith(encoder{body: "saved"}, reread))
 
 	rotten := make([]byte, 9<<20)
