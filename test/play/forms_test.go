@@ -19,6 +19,8 @@ import (
 	"github.com/wick-cluster/wick/test/rig"
 )
 
+const withAV1 = "?codec=h264,av1"
+
 // B-frames are decoded ahead of their time, and players differ in how they make up for that.
 func TestPlayersShowEachPreparedPictureAtItsTime(t *testing.T) {
 	rig.Parallel(t)
@@ -33,7 +35,7 @@ func TestPlayersShowEachPreparedPictureAtItsTime(t *testing.T) {
 	c.Wick("warm", "film", "--prepared", "--wait")
 	awaitPrepared := func() {
 		rig.Await(t, "both ladders are offered", func() bool {
-			offer := string(c.Nodes[0].Get("/titles/film/master.m3u8").Body)
+			offer := string(c.Nodes[0].Get("/titles/film/master.m3u8" + withAV1).Body)
 			return strings.Contains(offer, "240p-av1") && strings.Contains(offer, "240p-h264")
 		})
 	}
@@ -51,7 +53,7 @@ func TestPlayersShowEachPreparedPictureAtItsTime(t *testing.T) {
 				Forms    []string
 				Buffered [][2]float64
 				Offsets  []float64
-			}](t, 0, "forms.js", "watchLadder", player, c.Nodes[0].URL+"/titles/film/"+opening, lacked, licence)
+			}](t, 0, "forms.js", "watchLadder", player, c.Nodes[0].URL+"/titles/film/"+opening+withAV1, lacked, licence)
 			assert.Equal(t, []int{144, 240}, seen.Heights)
 			assert.Contains(t, seen.Forms, form.String())
 			assert.NotContains(t, seen.Forms, "", "it fetched a quick rung")
@@ -89,7 +91,7 @@ func TestPlayersShowCaptionsOverAPreparedLadder(t *testing.T) {
 	c.Wick("profile", "set", "small", "--rungs", "144", "--prepare", "h264,av1")
 	c.Wick("catalog", "import", c.WriteFile("titles.csv", "id,source,profile\nfilm,"+master+",small\n"))
 	c.Wick("warm", "film", "--prepared", "--wait")
-	for _, way := range [][2]string{{"hls.js", "master.m3u8"}, {"shaka", "master.m3u8?codec=h264"}, {"dash.js", "manifest.mpd"}} {
+	for _, way := range [][2]string{{"hls.js", "master.m3u8" + withAV1}, {"shaka", "master.m3u8"}, {"dash.js", "manifest.mpd" + withAV1}} {
 		rig.Await(t, "a prepared ladder is offered", func() bool {
 			return strings.Contains(string(c.Nodes[0].Get("/titles/film/"+way[1]).Body), "144p-h264")
 		})

@@ -24,7 +24,8 @@ import (
 func TestMain(m *testing.M) { rig.Main(m) }
 
 const (
-	entrance = "/titles/t00001/master.m3u8"
+	entrance = "/titles/t00001/master.m3u8" + withAV1
+	withAV1  = "?codec=h264,av1"
 	quick    = "360p 480p 720p 1080p"
 	slow     = "360p-h264 480p-h264 720p-h264 1080p-h264"
 	av1      = "360p-av1 480p-av1 720p-av1 1080p-av1"
@@ -175,8 +176,8 @@ func TestPreparedTracksFollowTheirTitle(t *testing.T) {
 
 	signed, err := url.Parse(strings.TrimSpace(c.Wick("sign", "t00001", "--max-height", "480")))
 	require.NoError(t, err)
-	assert.Equal(t, "360p-h264 480p-h264 360p-av1 480p-av1", offered(t, n, signed.Path))
-	allowed := open(t, n, signed.Path)["480p-av1"].segments(t, n)[0]
+	assert.Equal(t, "360p-h264 480p-h264 360p-av1 480p-av1", offered(t, n, signed.Path+withAV1))
+	allowed := open(t, n, signed.Path+withAV1)["480p-av1"].segments(t, n)[0]
 	n.Get(allowed).Whole(t)
 	assert.Equal(t, http.StatusForbidden, n.Get(strings.Replace(allowed, "480p", "720p", 1)).Status)
 

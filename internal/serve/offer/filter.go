@@ -15,13 +15,13 @@ import (
 	"github.com/wick-cluster/wick/internal/media"
 )
 
-// Filter fits an offer to one kind of device, by the query of the URL that opens a title. It only removes tracks,
-// reorders them and moves the default, so it needs no signature. The zero value changes nothing.
+// Filter fits an offer to one kind of device, by the query of the URL that opens a title. It only chooses among
+// the title's tracks, reorders them and moves the default, so it needs no signature. The zero value changes nothing.
 type Filter struct {
 	maxFPS    float64
 	stereo    bool
 	noImages  bool
-	onlyH264  bool
+	takesAV1  bool
 	languages []tag.Tag // the best first
 
 	query url.Values
@@ -48,8 +48,8 @@ var filterParameters = map[string]struct {
 		return f.noImages || value == "yes"
 	}},
 	"codec": {"h264, or h264,av1", func(f *Filter, value string) bool {
-		f.onlyH264 = value == "h264"
-		return f.onlyH264 || value == "h264,av1" || value == "av1,h264"
+		f.takesAV1 = value == "h264,av1" || value == "av1,h264"
+		return f.takesAV1 || value == "h264"
 	}},
 	"lang": {"language tags, the best first, such as de or pt-BR,en", (*Filter).readLanguages},
 }
@@ -101,6 +101,12 @@ func (f Filter) Query(ticket string) string {
 // HidesStills reports whether thumbnails and I-frames are to be left out.
 func (f Filter) HidesStills() bool { return f.noImages }
 
+// Ladders gives the prepared ladders that the device may be offered. It gets AV1 only if it asks: some players decode
+// both codecs, but switch between them by bitrate and then fail, and nothing in a request tells them from the others.
+func (f Filter) Ladders(prepared []Prepared) []Prepared {
+	return slices.DeleteFunc(slices.Clone(prepared), func(l Prepared) bool { return l.Form == media.AV1 && !f.takesAV1 })
+}
+
 // The reasons for which a device can play nothing of a title.
 var (
 	ErrTooFast  = errors.New("every rendition has more frames a second than max_fps")
@@ -138,9 +144,7 @@ func tooFast(rungs []Track) error {
 
 func (f Filter) removesRung(t Track) bool {
 	const rounding = 0.001 // as playlists state a rate
-	isTooFast := f.maxFPS > 0 && t.FrameRate > f.maxFPS+rounding
-	isUnwanted := f.onlyH264 && t.Rendition.Form() == media.AV1
-	return isTooFast || isUnwanted
+	return f.maxFPS > 0 && t.FrameRate > f.maxFPS+rounding
 }
 
 func (f Filter) applyToSound(o *Offer) error {

@@ -50,7 +50,6 @@ func TestAFilterRemovesAndReorders(t *testing.T) {
 		"max_fps=60&audio=surround&codec=h264,av1&lang=ja&t=5": {video, sound, subtitles},
 
 		"max_fps=29.97":         {"[360p 480p 720p 360p-av1]", sound, subtitles},
-		"codec=h264":            {"[360p 480p 720p 1080p]", sound, subtitles},
 		"audio=stereo":          {video, "[audio1* audio3 audio4]", subtitles},
 		"lang=fr-CA":            {video, "[audio3* audio1 audio2 audio4]", subtitles},
 		"lang=fra&audio=stereo": {video, "[audio3* audio1 audio4]", subtitles},

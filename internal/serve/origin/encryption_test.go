@@ -159,5 +159,5 @@ func TestEveryFormOfARungAbove1080pHasTheKeyOfUHD(t *testing.T) {
 		}
 	}
 	assert.Contains(t, w.get("/titles/film/master.m3u8").Body.String(), "KEYID=0x03")
-	assert.Equal(t, "02 03 02 03", matches(`default_KID="(0[23])`, w.get("/titles/film/manifest.mpd").Body.String()), "a set for each codec and key")
+	assert.Equal(t, "02 03 02 03", matches(`default_KID="(0[23])`, w.get("/titles/film/manifest.mpd?codec=h264,av1").Body.String()), "a set for each codec and key")
 }

@@ -31,7 +31,7 @@ func (x *exchange) serveMultivariant() error {
 	var prepared []offer.Prepared
 	if tiers == 0 {
 		x.w.Header().Set(hls.RevisionHeader, strconv.Itoa(x.title.ID.Revision()))
-		prepared = x.cfg.Ladders.InReach(x.title)
+		prepared = x.filter.Ladders(x.cfg.Ladders.InReach(x.title))
 		admitted, err := x.admit(replacesQuick(prepared))
 		if err := cmp.Or(x.permitAgain(true), err); err != nil {
 			return err

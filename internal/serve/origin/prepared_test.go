@@ -67,7 +67,7 @@ func TestPreparedLaddersInTheOffer(t *testing.T) {
 		w := newWorld(t)
 		short := w.get("/titles/film/master-480p.m3u8").Body.String()
 		w.prepare(t, forms)
-		reply, manifest := w.get("/titles/film/master.m3u8"), w.get("/titles/film/manifest.mpd").Body.String()
+		reply, manifest := w.get("/titles/film/master.m3u8?codec=h264,av1"), w.get("/titles/film/manifest.mpd?codec=h264,av1").Body.String()
 		assert.Equal(t, want.variants, matches(`([\w-]+)/index.m3u8`, reply.Body.String()), forms)
 		assert.Equal(t, want.scores, matches(`VIDEO-RANGE=SDR,SCORE=([\d.]+)`, reply.Body.String()), forms)
 		assert.Contains(t, reply.Header().Get("Cache-Control"), "private", forms)
@@ -76,6 +76,20 @@ func TestPreparedLaddersInTheOffer(t *testing.T) {
 		assert.NotContains(t, manifest, "adaptation-set-switching", "a player keeps to its codec")
 		assert.Equal(t, short, w.get("/titles/film/master-480p.m3u8").Body.String(), "caches keep that")
 		assert.Equal(t, strings.Contains(forms, "h264"), w.visitors[0].Prepared, forms)
+	}
+}
+
+// Chromium's own player decodes AV1, but moves between the codecs of a playlist and then fails.
+func TestAV1ChangesNothingForAPlayerThatDidNotAskForIt(t *testing.T) {
+	for without, with := range map[string]string{"none": "av1", "h264": "h264,av1"} {
+		for _, file := range []string{"master.m3u8", "manifest.mpd", "master.m3u8?codec=h264", "manifest.mpd?audio=stereo"} {
+			w := newWorld(t)
+			w.prepare(t, without)
+			before := w.get("/titles/film/" + file).Body.String()
+			require.Contains(t, before, "avc1")
+			w.prepare(t, with)
+			assert.Equal(t, before, w.get("/titles/film/"+file).Body.String(), file)
+		}
 	}
 }
 
