@@ -13,6 +13,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wick-cluster/wick/internal/media"
 	"github.com/wick-cluster/wick/internal/node/local"
 	"github.com/wick-cluster/wick/test/rig"
 )
@@ -93,6 +94,22 @@ func TestTheCoordinatorsZoneIsLostAndReturns(t *testing.T) {
 			require.LessOrEqual(t, c.Metric("wick_repairs_total"), 5.0, "only saves that the fault overtook may need to move")
 		}))
 	}
+}
+
+func TestAHostWithoutAZoneStopsNoWarming(t *testing.T) {
+	if rig.Simulates(t, TestAHostWithoutAZoneStopsNoWarming) {
+		return
+	}
+	const seconds = 40
+	c := rig.Up(t, rig.Options{Nodes: 4, BytesScale: 0.02, Catalog: rig.Titles(1, seconds)})
+	c.Operate("zone", "set", "h1@a", "h2@b", "h3@c")
+	c.Wick("warm", "t00001")
+	rig.Await(t, "every segment is saved", func() bool {
+		time.Sleep(time.Second)
+		title, err := c.Nodes[0].API.Title(t.Context(), "t00001")
+		return err == nil && title.SavedSegments == media.Tiers*seconds/4
+	})
+	require.NotEmpty(t, c.Nodes[3].Copies(), "the host takes no share")
 }
 
 func TestARunningClusterIsGivenZonesAndKeepsThemWhenEveryLedgerIsLost(t *testing.T) {

@@ -218,8 +218,9 @@ func (p *placement) cost(m, first member.Member) (cost int, allowed bool) {
 		cost += tooClose
 	}
 	farEnough := first == anywhere || first.SeparationFrom(m) >= p.least
+	canHavePartner := m.Zone != "" || p.least < member.TwoZones // a host with no zone may lie in any
 	eligible := p.among == nil || p.among.Has(m.ID)
-	return cost, fitness <= p.worst && farEnough && eligible
+	return cost, fitness <= p.worst && farEnough && canHavePartner && eligible
 }
 
 // pick chooses the best node not yet tried, and says whether it is better than any that is too close to the first.

@@ -35,7 +35,7 @@ func (s *Client) Save(ctx context.Context, key media.Key, body []byte, priority 
 	for {
 		p := placement{Client: s, name: disk.Copy{Key: key, Digest: claim.Digest}, body: body, priority: priority, first: first, worst: unfit}
 		if priority >= media.Pinned { // prewarm can wait for room there
-			p.least = s.widestSeparation()
+			p.least = s.widestSeparationFrom(first[0])
 		}
 		claim.Receipts, err = p.run(ctx)
 		if err == nil && !priority.Background() {

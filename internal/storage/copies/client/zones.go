@@ -62,10 +62,10 @@ func (s *Client) twoZonesUp() bool {
 	return false
 }
 
-// widestSeparation is the most that the nodes which are up allow.
-func (s *Client) widestSeparation() member.Separation {
-	switch {
-	case s.twoZonesUp():
+// widestSeparationFrom is the most that the nodes which are up allow, if one copy is to go to a certain node.
+func (s *Client) widestSeparationFrom(id member.ID) member.Separation {
+	switch m, _ := s.cfg.Net.Member(id); {
+	case m.Zone != "" && s.twoZonesUp():
 		return member.TwoZones
 	case s.twoHostsUp():
 		return member.TwoHosts
