@@ -32,8 +32,8 @@ Titles that have the profile already are read again, and each gets a new revisio
 stay the same keep their URLs and their saved segments.
 
 --prepare says in which forms idle slots make the ladders of watched titles again, with fewer bits. It
-needs no new revision. Given alone, it leaves the rest of the profile as it is, and NAME may be
-"standard", for the titles that have no profile.`,
+needs no new revision, and holds until it is given again. Given alone, it leaves the rest of the
+profile as it is, and NAME may be "standard", for the titles that have no profile.`,
 		Example: "  wick profile set cinema --rungs 240,720,source\n  wick profile set mobile --rungs 144:100k:15fps,360,720:2M:30fps --stereo-bitrate 64k\n" +
 			"  wick profile set standard --prepare h264,av1",
 		Args: cobra.ExactArgs(1),

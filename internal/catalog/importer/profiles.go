@@ -27,10 +27,11 @@ func ProfileSetting(p profile.Definition) (ledger.Setting, error) {
 }
 
 // FindProfile gives a profile's present definition.
-func FindProfile(l *ledger.Ledger, name string) (p profile.Profile, defined bool) {
+func FindProfile(l *ledger.Ledger, name string) (_ profile.Profile, defined bool) {
+	var d profile.Definition
 	value, isSet := l.Setting(ledger.ProfilePrefix + name)
-	defined = isSet && codec.Unmarshal(value, &p) == nil
-	return p, defined
+	defined = isSet && codec.Unmarshal(value, &d) == nil && !d.Deleted
+	return d.Profile, defined
 }
 
 // EachProfiled visits each title's live revision and its newest, if they have a profile.

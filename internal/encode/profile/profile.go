@@ -34,6 +34,8 @@ type Definition struct {
 	Profile
 	// Prepare, if set, has the forms in which idle cores make the ladders of its titles.
 	Prepare *media.Forms `cbor:"20,keyasint,omitempty"`
+	// Deleted says that only Prepare is left, for the titles that still have the profile.
+	Deleted bool `cbor:"21,keyasint,omitempty"`
 }
 
 // Ladder reads the profile's rungs.

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"fmt"
 	"net/http"
 	"slices"
@@ -93,14 +94,13 @@ func (h *profileHandler) setProfile(r *http.Request, definition api.ProfileDefin
 				return err
 			}
 		}
-		setting, err := importer.ProfileSetting(profile.Definition{Profile: p, Prepare: forms})
+		setting, err := importer.ProfileSetting(profile.Definition{Profile: p, Prepare: cmp.Or(forms, h.chosenForms(p.Name))})
 		if err != nil {
 			return err
 		}
 		cmd.AfterUpgrade = forms != nil
 		h.Ledger.RestOn(cmd, setting.Name)
-		_, exists := h.Ledger.Setting(setting.Name)
-		if !exists && !h.restOnRoom(cmd, ledger.ProfilePrefix, maxProfiles, anySetting) {
+		if !h.isDefined(setting) && !h.restOnRoom(cmd, ledger.ProfilePrefix, maxProfiles, h.isDefined) {
 			return refusal(http.StatusConflict, "a cluster can have %d profiles: delete one first", maxProfiles)
 		}
 		cmd.Settings = append(cmd.Settings, setting)
@@ -112,6 +112,19 @@ func (h *profileHandler) setProfile(r *http.Request, definition api.ProfileDefin
 	h.Log.Info("profile set", "profile", p.Name, "rungs", p.Rungs)
 	described, err := h.describeProfiles(p)
 	return described[0], err
+}
+
+// chosenForms gives what an operator has told a profile to prepare, if anything.
+func (h *profileHandler) chosenForms(name string) *media.Forms {
+	if forms, chosen := prepare.Forms(h.Ledger, name); chosen {
+		return &forms
+	}
+	return nil
+}
+
+func (h *profileHandler) isDefined(setting ledger.Setting) bool {
+	_, defined := importer.FindProfile(h.Ledger, strings.TrimPrefix(setting.Name, ledger.ProfilePrefix))
+	return defined
 }
 
 func readProfile(name string, definition api.ProfileDefinition) (p profile.Profile, _ error) {
@@ -138,8 +151,14 @@ func readProfile(name string, definition api.ProfileDefinition) (p profile.Profi
 
 func (h *profileHandler) deleteProfile(r *http.Request) (api.None, error) {
 	_, err := h.decide(r.Context(), func(cmd *ledger.Command) error {
-		cmd.Settings = append(cmd.Settings, ledger.Setting{Name: ledger.ProfilePrefix + r.PathValue("name")})
-		_, err := h.findProfile(r.PathValue("name"))
+		name := r.PathValue("name")
+		setting := ledger.Setting{Name: ledger.ProfilePrefix + name}
+		h.Ledger.RestOn(cmd, setting.Name)
+		_, err := h.findProfile(name)
+		if forms := h.chosenForms(name); err == nil && forms != nil { // its titles have no copy of that choice
+			setting, err = importer.ProfileSetting(profile.Definition{Profile: profile.Profile{Name: name}, Prepare: forms, Deleted: true})
+		}
+		cmd.Settings = append(cmd.Settings, setting)
 		return err
 	})
 	return api.None{}, err

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/wick-cluster/wick/internal/dispatch/prepare"
 	"github.com/wick-cluster/wick/internal/encode/recipe"
 	"github.com/wick-cluster/wick/internal/media"
 	"github.com/wick-cluster/wick/internal/operate/api"
@@ -60,6 +61,27 @@ func TestAChangedProfileKeepsTheRungsThatStay(t *testing.T) {
 	require.NoError(t, err)
 	assert.Equal(t, "240p,720p,1080p", r.Options.Profile.Rungs)
 	assert.Equal(t, 720, r.Rungs[n].Height)
+}
+
+func TestOnlyPrepareChangesWhatAProfilesTitlesOffer(t *testing.T) {
+	f := newFollower(t)
+	for _, forms := range []string{"h264,av1", "none"} {
+		_, err := f.client.SetProfile(t.Context(), "mine", api.ProfileDefinition{Rungs: []string{"720"}, Prepare: forms})
+		require.NoError(t, err)
+		assert.Equal(t, forms, f.setProfile(t, "240,720").Prepare)
+
+		require.NoError(t, f.client.DeleteProfile(t.Context(), "mine"))
+		kept, _ := prepare.Forms(f.leader, "mine")
+		assert.Equal(t, forms, kept.String())
+		list, err := f.client.Profiles(t.Context())
+		require.NoError(t, err)
+		assert.Empty(t, list.Profiles)
+		requireRefusal(t, f.client.DeleteProfile(t.Context(), "mine"), http.StatusNotFound, "there is no profile")
+		_, err = f.client.Import(t.Context(), api.Catalog{CSV: []byte(profiledFilm), Base: "/library"}, nil)
+		requireRefusal(t, err, http.StatusBadRequest, "there is no profile")
+
+		assert.Equal(t, forms, f.setProfile(t, "720").Prepare)
+	}
 }
 
 func TestAFaultOfAProfileChangesNothing(t *testing.T) {
