@@ -18,7 +18,10 @@ import { judge, parseGrant, Rulebook } from "./grants.js";
  * @property {string} [WICK_TRUST_SECONDS] how long a node's word counts
  */
 
-/** @typedef {{ lines: number, title_ends: number, url_ends: number }} Approval  Times are Unix seconds, or 0 for none. */
+/**
+ * Times are Unix seconds, or 0 for none.
+ * @typedef {{ lines: number, title_ends: number, url_ends: number, sites?: string[] }} Approval
+ */
 
 /** @typedef {import("./grants.js").Context} Context */
 
@@ -84,7 +87,9 @@ async function serve(request, origin, context) {
     await reply.body?.cancel();
     return refusal(403, "the URL's signature does not allow so large a picture");
   }
-  return forOneViewer(reply, ends);
+  const own = forOneViewer(reply, ends);
+  shareWith(own.headers, request.headers.get("Origin") ?? "", approval.sites ?? []);
+  return own;
 }
 
 /** The nodes, as one request reaches them through the cache. */
@@ -214,6 +219,25 @@ function forOneViewer(shared, ends) {
   reply.headers.delete("Age");
   reply.headers.delete("Expires");
   return reply;
+}
+
+/**
+ * Answers a page as a node would now. The sites that may send cookies can have changed since the file was cached.
+ * @param {Headers} headers
+ * @param {string} site
+ * @param {string[]} allowed
+ */
+function shareWith(headers, site, allowed) {
+  const isAllowed = allowed.includes(site);
+  headers.set("Access-Control-Allow-Origin", isAllowed ? site : "*");
+  headers.set("Timing-Allow-Origin", isAllowed ? site : "*");
+  headers.delete("Access-Control-Allow-Credentials");
+  if (isAllowed) {
+    headers.set("Access-Control-Allow-Credentials", "true");
+  }
+  if (allowed.length > 0 && !headers.get("Vary")?.includes("Origin")) {
+    headers.append("Vary", "Origin");
+  }
 }
 
 /**

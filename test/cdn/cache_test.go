@@ -211,6 +211,47 @@ func TestEachSiteGetsItsOwnHeadersOnAKeptPlaylist(t *testing.T) {
 	}
 }
 
+func TestWhatIsKeptFollowsAChangeOfTheAllowedSites(t *testing.T) {
+	rig.Parallel(t)
+	const site = "https://shop.example"
+	c := rig.Up(t, rig.Options{Flags: []string{"--public"}})
+	edge, folder := startFront(t, c), c.Folder("t00001")
+	get := func(url, from string) http.Header {
+		request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, url, nil)
+		require.NoError(t, err)
+		request.Header.Set("Origin", from)
+		request.Header.Set("Accept-Encoding", "gzip")
+		reply, err := verbatim.Do(request)
+		require.NoError(t, err)
+		require.NoError(t, reply.Body.Close())
+		return reply.Header
+	}
+	// The first files are kept before the site is added, and the second before it is removed.
+	for _, step := range []struct{ rung, allowed string }{{"720p", site}, {"360p", "none"}} {
+		paths := []string{folder + step.rung + "/init.mp4", folder + step.rung + "/index.m3u8"}
+		awaitHit := func(path, from string) (hit http.Header) {
+			rig.Await(t, path+" is kept for "+from, func() bool {
+				hit = get(edge.URL+path, from)
+				return hit.Get("X-Cache") == "HIT"
+			})
+			return hit
+		}
+		for _, path := range paths {
+			awaitHit(path, site)
+		}
+		c.Wick("config", "set", "allow-origin", step.allowed)
+		time.Sleep(time.Second) // for which the cache keeps a node's word
+		for _, path := range paths {
+			for _, from := range []string{site, "https://other.example"} {
+				hit, direct := awaitHit(path, from), get(c.Nodes[0].URL+path, from)
+				for _, name := range []string{"Access-Control-Allow-Origin", "Access-Control-Allow-Credentials", "Timing-Allow-Origin", "Vary"} {
+					require.Equal(t, direct.Values(name), hit.Values(name), "%s of %s for %s", name, path, from)
+				}
+			}
+		}
+	}
+}
+
 func TestWhatIsKeptTellsOfAnExpiryThatWasSetSince(t *testing.T) {
 	rig.Parallel(t)
 	c := rig.Up(t, rig.Options{Flags: []string{"--public"}})

@@ -5,6 +5,7 @@ package cdn
 import (
 	"encoding/binary"
 	"fmt"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
@@ -20,6 +21,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/wick-cluster/wick/internal/media"
 	"github.com/wick-cluster/wick/internal/need"
 	"github.com/wick-cluster/wick/internal/operate/api"
 	"github.com/wick-cluster/wick/test/rig"
@@ -191,6 +193,35 @@ func TestTheEdgeFollowsTakedownsWithoutAPurge(t *testing.T) {
 	d.Wick("token", "revoke", "cdn")
 	time.Sleep(trust * time.Second)
 	plays(grantFor(t, d.Cluster, ann) + film)
+}
+
+func TestTheEdgeFollowsAChangeOfTheAllowedSites(t *testing.T) {
+	const site = "https://shop.example"
+	d := startCDN(t, func(c *rig.Cluster) string { return c.Nodes[0].URL })
+	function := rig.Edge(t, d.cache.URL, d.token, 0)
+	for _, step := range []struct{ title, allowed string }{{"film", site}, {"other", "none"}} {
+		file := d.Folder(media.TitleID(step.title)) + "360p/0.m4s"
+		path := grantFor(t, d.Cluster, api.SignRequest{ID: step.title}) + file
+		corsOf(t, function.URL+path, site)
+		d.Wick("config", "set", "allow-origin", step.allowed)
+		require.Equal(t, corsOf(t, d.Nodes[0].URL+path, site), corsOf(t, function.URL+path, site))
+		require.Equal(t, 1, d.missed(file))
+	}
+}
+
+// corsOf gives what a reply tells a browser on a site's page.
+func corsOf(t *testing.T, address, site string) []string {
+	request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, address, nil)
+	require.NoError(t, err)
+	request.Header.Set("Origin", site)
+	reply, err := verbatim.Do(request)
+	require.NoError(t, err)
+	defer reply.Body.Close()
+	_, err = io.Copy(io.Discard, reply.Body)
+	require.NoError(t, err)
+	require.Equal(t, http.StatusOK, reply.StatusCode)
+	h := reply.Header
+	return []string{h.Get("Access-Control-Allow-Origin"), h.Get("Access-Control-Allow-Credentials"), h.Get("Timing-Allow-Origin")}
 }
 
 // cacheSecret reads the function's secret from what it has asked for.

@@ -88,11 +88,13 @@ type approval struct {
 	Lines     int   `json:"lines"` // what a grant's cap is compared with; 0 unless it is video
 	TitleEnds int64 `json:"title_ends"`
 	URLEnds   int64 `json:"url_ends"` // of the grant that has asked
+
+	Sites []string `json:"sites,omitempty"` // whose pages may send cookies
 }
 
 func (x *exchange) serveApproval() error {
 	until, mayKeep := x.cacheLife()
-	reply := approval{TitleEnds: max(0, until.Unix()), URLEnds: max(0, x.until.Unix())}
+	reply := approval{TitleEnds: max(0, until.Unix()), URLEnds: max(0, x.until.Unix()), Sites: x.cfg.Access().Origins}
 	if rendition := x.file.Key.Rendition; rendition.Kind() == media.Video {
 		variant, err := x.cfg.Encoder.Variant(&x.title.Plan, rendition)
 		if err != nil {
