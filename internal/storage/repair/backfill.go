@@ -69,7 +69,7 @@ func (s *Service) circumstances(view *clusterView) string {
 	for _, m := range view.members {
 		boots += s.cfg.Ledger.Boot(m.ID)
 	}
-	return fmt.Sprintf("%x %d %t %s", view.up, boots, s.cfg.Copies.Room().ArchiveFault != "", s.cfg.Archive.Folder())
+	return fmt.Sprintf("%x %x %d %t %s", view.up, view.noArchive, boots, s.cfg.Copies.Room().ArchiveFault != "", s.cfg.Archive.Folder())
 }
 
 func (s *Service) mayBackfill() bool {

@@ -18,6 +18,10 @@ import (
 // that holder, which makes one upload of a segment at a time. Two uploads of one object would cost twice, and some
 // stores make them wait for each other.
 
+// standbyPolls is how long a holder remembers a copy that is another's to upload. If that one's archive fails, the
+// keeper may hear of it first, and its pass does not cover what is saved afterwards.
+const standbyPolls = 5
+
 var (
 	errCannotUpload = errors.New("this node can't write to the archive now")
 	errNotSaved     = errors.New("this node's ledger has no such segment")
@@ -138,10 +142,11 @@ func (s *Service) writeThrough(ctx context.Context) {
 func (s *Service) dueForUpload(view *clusterView, waiting map[disk.Copy]time.Time) (due []disk.Copy) {
 	for c, stored := range waiting {
 		record, mine, _ := s.cfg.Copies.Owes(c) // a survey reports a ledger that can't be read
-		switch {
-		case mine && view.uploader(record) == view.self:
+		switch uploader, age := view.uploader(record), time.Since(stored); {
+		case mine && uploader == view.self:
 			due = append(due, c)
-		case mine, time.Since(stored) > s.cfg.SweepAfter && !s.mayYetBeSaved(c):
+		case mine && (uploader == member.None || age < standbyPolls*s.cfg.Poll): // it may yet fall to this node
+		case mine, age > s.cfg.SweepAfter && !s.mayYetBeSaved(c):
 			delete(waiting, c)
 		}
 	}

@@ -55,7 +55,7 @@ type Outlook struct {
 	Sharers map[member.ID]int `cbor:"10,keyasint,omitempty"`
 	// ArchiveFault says why some node can't use the archive, or is empty.
 	ArchiveFault string `cbor:"11,keyasint,omitempty"`
-	// NoArchive has the nodes that were started without an archive, if others have one.
+	// NoArchive has the nodes that were started without an archive, or whose archive fails, while others can use theirs.
 	NoArchive member.Set `cbor:"30,keyasint,omitempty"`
 	// InOneZone counts the segments that have both copies in one zone. CountedIn is zero unless all nodes have
 	// counted them in the same zones.
@@ -135,7 +135,11 @@ func (o *Outlook) noteMissingArchives(nodes []Node) {
 	if !slices.ContainsFunc(nodes, func(n Node) bool { return n.Evicts }) {
 		return
 	}
+	worksSomewhere := slices.ContainsFunc(nodes, func(n Node) bool { return n.Evicts && n.ArchiveFault == "" })
 	for _, n := range nodes {
+		if worksSomewhere && n.ArchiveFault != "" {
+			o.NoArchive.Add(n.ID)
+		}
 		described := n.Disk != Disk{}
 		if described && !n.Evicts {
 			o.NoArchive.Add(n.ID)
