@@ -26,7 +26,7 @@ type arrivals struct {
 	copies []disk.Copy
 }
 
-// Arrived says that this node has stored a copy of a segment that had no record yet.
+// Arrived says that this node has stored a copy of a segment that had no record yet, or no live holder.
 func (a *Archive) Arrived(c disk.Copy) {
 	a.arrivals.mu.Lock()
 	defer a.arrivals.mu.Unlock()

@@ -95,7 +95,7 @@ func (s *Service) writeWithReceipt(c disk.Copy, body []byte) (ledger.Receipt, er
 	s.metrics.storedBytes.Add(float64(len(body)))
 	s.damage.forget(c)
 	s.cfg.Archive.Used(c)
-	if exists, _ := s.cfg.Archive.State(); exists && !s.isRecorded(c.Key) { // or it is repair's, and was uploaded before
+	if exists, _ := s.cfg.Archive.State(); exists && !s.isUploadedByOthers(c.Key) {
 		s.cfg.Archive.Arrived(c)
 	}
 
@@ -104,9 +104,10 @@ func (s *Service) writeWithReceipt(c disk.Copy, body []byte) (ledger.Receipt, er
 	return h.custody.IssueReceipt(c, s.cfg.Ledger.Applied()+receiptLife), nil
 }
 
-func (s *Service) isRecorded(key media.Key) bool {
-	_, saved, _ := s.cfg.Ledger.Record(key)
-	return saved
+// isUploadedByOthers reports whether a segment is in the archive, or has a live holder that can put it there.
+func (s *Service) isUploadedByOthers(key media.Key) bool {
+	record, saved, _ := s.cfg.Ledger.Record(key)
+	return saved && (record.Evicted() || slices.ContainsFunc(record.Holders, s.cfg.Up))
 }
 
 // AwaitWrites returns once this node's disk can get nothing more of a title that it knows to be deleted,

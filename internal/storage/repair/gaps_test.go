@@ -28,7 +28,10 @@ func TestOthersStandInForANodeThatCannotReachTheBucket(t *testing.T) {
 
 	route.Fail(buckettest.Denying)
 	c.add(20, 2, 3) // before anybody knows
-	require.Eventually(t, func() bool { c.Assess(); return c.Room().ArchiveFault != "" }, patience, poll)
+	require.Eventually(t, func() bool { // a stall of the server may be reported too
+		c.Assess()
+		return c.Room().NoArchive.Has(3) && c.Room().NoArchive.Len() == 1
+	}, patience, poll)
 	c.awaitUploads()
 	c.add(20, 1, 3)
 	c.awaitUploads()
