@@ -107,7 +107,8 @@ func (s *Service) writeWithReceipt(c disk.Copy, body []byte) (ledger.Receipt, er
 // isUploadedByOthers reports whether a segment is in the archive, or has a live holder that can put it there.
 func (s *Service) isUploadedByOthers(key media.Key) bool {
 	record, saved, _ := s.cfg.Ledger.Record(key)
-	return saved && (record.Evicted() || slices.ContainsFunc(record.Holders, s.cfg.Up))
+	isInReach := record.Evicted() || slices.ContainsFunc(record.Holders, s.cfg.Up)
+	return saved && isInReach
 }
 
 // AwaitWrites returns once this node's disk can get nothing more of a title that it knows to be deleted,

@@ -28,9 +28,9 @@ func TestOthersStandInForANodeThatCannotReachTheBucket(t *testing.T) {
 
 	route.Fail(buckettest.Denying)
 	c.add(20, 2, 3) // before anybody knows
-	require.Eventually(t, func() bool { // a stall of the server may be reported too
+	require.Eventually(t, func() bool {
 		c.Assess()
-		return c.Room().NoArchive.Has(3) && c.Room().NoArchive.Len() == 1
+		return c.Room().NoArchive.Has(3) && c.Room().NoArchive.Len() == 1 // a stall of the server may be reported too
 	}, patience, poll)
 	c.awaitUploads()
 	c.add(20, 1, 3)

@@ -142,10 +142,12 @@ func (s *Service) writeThrough(ctx context.Context) {
 func (s *Service) dueForUpload(view *clusterView, waiting map[disk.Copy]time.Time) (due []disk.Copy) {
 	for c, stored := range waiting {
 		record, mine, _ := s.cfg.Copies.Owes(c) // a survey reports a ledger that can't be read
-		switch uploader, age := view.uploader(record), time.Since(stored); {
+		uploader, age := view.uploader(record), time.Since(stored)
+		mayFallToThisNode := uploader == member.None || age < standbyPolls*s.cfg.Poll
+		switch {
 		case mine && uploader == view.self:
 			due = append(due, c)
-		case mine && (uploader == member.None || age < standbyPolls*s.cfg.Poll): // it may yet fall to this node
+		case mine && mayFallToThisNode:
 		case mine, age > s.cfg.SweepAfter && !s.mayYetBeSaved(c):
 			delete(waiting, c)
 		}
