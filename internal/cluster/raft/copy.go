@@ -40,6 +40,9 @@ type copyRequest struct {
 	// StateOnly says that the asker has lost only its state machine. After a crash, the source's may be ahead of what its
 	// log knows to be committed. It then sends the snapshot with no term, and nothing after it.
 	StateOnly bool `cbor:"8,keyasint,omitempty"`
+	// LogThrough, if set, says that the asker's state machine is ahead of its log, at Through. Nobody else may know that
+	// much to be committed until the asker votes again. It then makes do with a log through this index, and no snapshot.
+	LogThrough uint64 `cbor:"9,keyasint,omitempty"`
 }
 
 type frame struct {
@@ -50,6 +53,7 @@ type frame struct {
 	Entries     []wal.Entry  `cbor:"5,keyasint,omitempty"`
 	End         bool         `cbor:"6,keyasint,omitempty"`
 	Uncommitted bool         `cbor:"7,keyasint,omitempty"` // Entries end the best log, and may not be committed
+	Skip        bool         `cbor:"8,keyasint,omitempty"` // the log goes on after At, which the asker has applied
 }
 
 // copyFrom commits and applies the log through at least the given index, from the first source
@@ -80,6 +84,9 @@ func (n *Node) copyOnce(source member.ID, want copyRequest) error {
 	}
 	if want.After.Index == 0 {
 		want.After = n.copied()
+		if _, last := n.disk.Bounds(); n.applied.get() > max(last.Index, want.Through) {
+			want.LogThrough = max(want.Through, 1)
+		}
 	}
 	// A snapshot must not take the state machine back.
 	want.Through, want.History = max(want.Through, n.applied.get()), n.History()
@@ -131,6 +138,11 @@ func (n *Node) copyOnce(source member.ID, want copyRequest) error {
 			chunks := &chunkReader{next: next}
 			err = n.restore(source, chunks)
 			f.End = err == nil && n.copied() != chunks.end.At // the node goes on from its own log
+		case f.Skip && f.At.Index > n.applied.get():
+			err = errors.New("the source skips entries that this node has not applied")
+		case f.Skip:
+			n.adopt(f.Membership)
+			err = n.continueAfter(f.At)
 		case len(f.Entries) == 0:
 		case f.Uncommitted && n.Observing():
 		case f.Uncommitted:
@@ -170,12 +182,17 @@ func (n *Node) restore(source member.ID, chunks *chunkReader) error {
 	}
 	n.metrics.snapshots.Inc()
 	n.log.Info("copied a snapshot", "index", index, "took", time.Since(began))
+	return n.continueAfter(at)
+}
+
+// continueAfter moves the log on to a committed position that the state machine has reached.
+func (n *Node) continueAfter(at wal.Position) error {
 	durable, err := n.machine.Flush()
 	if err != nil {
 		return err
 	}
 	n.needsSnapshot = false
-	if durable < index {
+	if uint64(durable) < at.Index {
 		n.observed.Store(&at)
 		return nil
 	}

@@ -42,7 +42,12 @@ func (n *Node) serveCopy(w http.ResponseWriter, r *http.Request) {
 	if request.StateOnly && n.applied.get() >= request.Through {
 		request.Through = 0
 	}
-	if err := n.awaitStored(r.Context(), request.Through, copyStart/2); err != nil {
+	err := n.awaitStored(r.Context(), request.Through, copyStart/2)
+	logOnly := err != nil && request.LogThrough > 0
+	if logOnly {
+		err = n.awaitStored(r.Context(), request.LogThrough, copyStart/4)
+	}
+	if err != nil {
 		http.Error(w, err.Error(), http.StatusServiceUnavailable)
 		return
 	}
@@ -51,7 +56,8 @@ func (n *Node) serveCopy(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	outOfReach := request.After.Index <= n.committedOnDisk() && !n.disk.Holds(request.After)
-	needsSnapshot := request.StateOnly || outOfReach
+	lacksState := outOfReach && !logOnly
+	needsSnapshot := request.StateOnly || lacksState
 	if needsSnapshot {
 		select {
 		case n.snapshots <- struct{}{}:
@@ -71,6 +77,9 @@ func (n *Node) serveCopy(w http.ResponseWriter, r *http.Request) {
 	at, err := request.After, send(frame{Snapshot: needsSnapshot})
 	if err == nil && needsSnapshot {
 		at, err = n.sendSnapshot(r.Context(), request.StateOnly, send)
+	}
+	if err == nil && outOfReach && logOnly {
+		at, err = n.sendSkip(min(request.Through, n.committedOnDisk()), send)
 	}
 	isLocated := !needsSnapshot || at.Term > 0
 	if err == nil && isLocated {
@@ -159,6 +168,19 @@ func (n *Node) sendSnapshot(ctx context.Context, stateOnly bool, send func(frame
 			return at, send(frame{At: at, Membership: members})
 		}
 	}
+}
+
+// sendSkip stands in for a snapshot, if the asker has applied the given index already.
+func (n *Node) sendSkip(index uint64, send func(frame) error) (wal.Position, error) {
+	at, ok := n.disk.At(index)
+	if !ok {
+		return at, wal.ErrCompacted
+	}
+	members, err := n.membershipAt(index)
+	if err != nil {
+		return at, err
+	}
+	return at, send(frame{Skip: true, At: at, Membership: members})
 }
 
 // locate gives the position and the membership of a snapshot.

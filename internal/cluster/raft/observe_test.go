@@ -90,6 +90,26 @@ func TestALogOutlivesItsStateMachine(t *testing.T) {
 	})
 }
 
+// The other node has the last entries, but can't learn that they are committed without this one's acknowledgement.
+func TestANodeWhoseMachineIsFarAheadOfItsLogRejoinsABareMajority(t *testing.T) {
+	forSeeds(t, func(t *testing.T, seed uint64) {
+		simulateRunning(t, seed, 3, func(s *sim) {
+			leader := s.commit(20)
+			others := without(s.all(), leader)
+			ahead, witness := others[0], others[1]
+			s.crash(ahead)
+			s.commit(400)
+			s.disks[ahead] = disk{s.disks[ahead].fs, s.node(leader).disk.machine.survivor(true)}
+			s.crash(leader, witness)
+
+			s.start(witness)
+			time.Sleep(2 * loyalty) // so that it convenes
+			s.start(ahead)
+			s.converge()
+		})
+	})
+}
+
 func TestALogThatNoSnapshotReachesElectsNobodyAndGivesWayToARecovery(t *testing.T) {
 	forSeeds(t, func(t *testing.T, seed uint64) {
 		simulateRunning(t, seed, 3, func(s *sim) {
