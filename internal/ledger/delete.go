@@ -87,8 +87,10 @@ func (d *catalogTxn) deleteTitle(deletion Deletion, result *Result) error {
 		if deletion.hasNote() {
 			d.deletedFiles[id.Base()] = append(d.deletedFiles[id.Base()], deletion.note())
 		}
-		if l.Availability.Held != "" && d.version >= member.Version10 { // the deletion lifts the hold too
-			d.deletedFiles[id.Base()] = append(d.deletedFiles[id.Base()], media.FileID{Staged: true})
+		isHeld := l.Availability.Held != ""
+		wasEverHeld := isHeld || l.Decided.Held != 0
+		if wasEverHeld && d.version >= member.Version10 { // the deletion lifts the hold too
+			d.deletedFiles[id.Base()] = append(d.deletedFiles[id.Base()], media.FileID{Staged: isHeld, Settled: !isHeld})
 		}
 		d.unrank(id.At(l.Revision), current.popularity)
 		plan, _ := parsePlan(current.shape, 0) // it has been parsed before

@@ -25,7 +25,8 @@ type FileID struct {
 	// A note that names no file has what restricted the title when it was deleted: removed tracks, dates, and staging.
 	Removed     Kinds
 	From, Until Date
-	Staged      bool
+	// A title that was ever staged either still was, or had been Settled by a promotion or a discard.
+	Staged, Settled bool
 }
 
 // A FileID is stored in the short form if that loses nothing, since earlier versions know no other.
@@ -42,7 +43,7 @@ type (
 		Returns                uint32
 		Removed                Kinds
 		From, Until            Date
-		Staged                 bool
+		Staged, Settled        bool
 	}
 )
 
@@ -59,7 +60,7 @@ func (f FileID) MarshalCBOR() ([]byte, error) {
 	}
 	return cbor.Marshal(longFileID{
 		Place: f.Place, Samples: f.Samples, Digest: f.Digest, Location: f.Location, Gone: f.Gone, Returns: f.Returns,
-		Removed: f.Removed, From: f.From, Until: f.Until, Staged: f.Staged,
+		Removed: f.Removed, From: f.From, Until: f.Until, Staged: f.Staged, Settled: f.Settled,
 	})
 }
 
@@ -72,7 +73,7 @@ func (f *FileID) UnmarshalCBOR(data []byte) error {
 	}
 	var long longFileID
 	err := codec.Unmarshal(data, &long)
-	*f = FileID{long.Place, long.Samples, long.Digest, long.Location, long.Gone, long.Returns, long.Removed, long.From, long.Until, long.Staged}
+	*f = FileID{long.Place, long.Samples, long.Digest, long.Location, long.Gone, long.Returns, long.Removed, long.From, long.Until, long.Staged, long.Settled}
 	return err
 }
 

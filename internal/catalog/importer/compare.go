@@ -222,7 +222,7 @@ func (r *Import) decide(c *change, f *finding, titleState *ledger.TitleState) er
 		return fmt.Errorf("it has had all of its %d revisions: give it a new id", media.MaxRevision)
 	}
 	if titleState.Deleted {
-		if err := r.checkUndeletion(f.Row, title.Availability); err != nil {
+		if err := r.checkUndeletion(f.Row, title.Availability, titleState.Decided.Held != 0); err != nil {
 			return err
 		}
 	}

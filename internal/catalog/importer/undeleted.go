@@ -10,12 +10,12 @@ import (
 	"github.com/wick-cluster/wick/internal/media"
 )
 
-var errWasStaged = errors.New(`it had a staged revision when it was deleted, and this row may have that: add --stage, and air it with "wick catalog promote"`)
+var errWasStaged = errors.New(`it had a staged revision before it was deleted, and this row may have that: add --stage, and air it with "wick catalog promote"`)
 
 // checkUndeletion refuses a row that brings a title back and is silent on its staging or on a date that it had, or is
 // from an export that is older than that date. A deletion lifts both, so to delete a title and import it afresh would
 // otherwise air it before its promotion, before its embargo or after its end.
-func (r *Import) checkUndeletion(row *catalog.Row, willHave media.Availability) error {
+func (r *Import) checkUndeletion(row *catalog.Row, willHave media.Availability, wasEverStaged bool) error {
 	files, err := r.Ledger.FilesOf(row.ID)
 	if err != nil {
 		return err
@@ -26,7 +26,7 @@ func (r *Import) checkUndeletion(row *catalog.Row, willHave media.Availability) 
 	title := owners.Owner{TitleFiles: files}
 	from, until := title.DatesBeforeDeletion()
 	switch {
-	case title.StagedBeforeDeletion() && !r.Stage:
+	case title.StagedBeforeDeletion(wasEverStaged) && !r.Stage:
 		return errWasStaged
 	case from > media.DateOf(time.Now()) && row.From == nil && willHave.From == 0:
 		return ask("available_from", from)

@@ -48,9 +48,11 @@ func (o Owner) RemovedBeforeDeletion() (kinds media.Kinds) {
 	return kinds
 }
 
-// StagedBeforeDeletion reports whether the title had a staged revision at any of its deletions.
-func (o Owner) StagedBeforeDeletion() bool {
-	return slices.ContainsFunc(o.Restricted, func(note media.FileID) bool { return note.Staged })
+// StagedBeforeDeletion reports whether the title may have had a staged revision at any of its deletions. Of one before
+// cluster version 10, the ledger knows only whether the title was ever staged.
+func (o Owner) StagedBeforeDeletion(wasEverStaged bool) bool {
+	isUnknown := wasEverStaged && !slices.ContainsFunc(o.Restricted, func(note media.FileID) bool { return note.Settled })
+	return isUnknown || slices.ContainsFunc(o.Restricted, func(note media.FileID) bool { return note.Staged })
 }
 
 // DatesBeforeDeletion gives the latest start and the earliest end that the title had at any of its deletions.

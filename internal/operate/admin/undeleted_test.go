@@ -3,9 +3,13 @@ package admin
 import (
 	"net/http"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wick-cluster/wick/internal/cluster/member"
+	"github.com/wick-cluster/wick/internal/ledger"
+	"github.com/wick-cluster/wick/internal/media"
 	"github.com/wick-cluster/wick/internal/operate/api"
 )
 
@@ -165,4 +169,21 @@ func TestAnUndeletionDoesNotAskAboutAnEmbargoThatIsOver(t *testing.T) {
 	s.must(api.Catalog{}, "id,source,available_from\na,/library/a.mp4,1999-01-01\n")
 	restrictions["deleted"](s, "a", "")
 	require.Equal(t, 1, s.must(api.Catalog{Undelete: true}, sourceRow("a", "/library/a.mp4")).Added)
+}
+
+func TestAnUndeletionAirsNoTitleThatWasStagedAndDeletedBeforeTheUpgrade(t *testing.T) {
+	film := media.Title{ID: "film", Plan: media.StandInPlan(10*time.Second, media.StandIn{Burn: 1, BytesScale: 1})}
+	first := ledger.Command{Titles: []media.Title{film}, Edits: []ledger.Edit{{ID: "film", Media: "film", Held: new(media.OffAir)}}}.Encode()
+	first[len("wl")] = byte(member.Previous)
+	f := newFollowerFrom(t, first)
+	deletion := ledger.Command{Delete: []ledger.Deletion{{ID: "film", Whole: true}}}.Encode()
+	deletion[len("wl")] = byte(member.Previous)
+	for _, entry := range [][]byte{deletion, ledger.Command{}.Encode()} { // the second ends the upgrade
+		require.Equal(t, member.Previous, f.leader.Version())
+		_, err := leaderOf{f}.Propose(t.Context(), entry)
+		require.NoError(t, err)
+	}
+
+	_, err := f.client.Import(t.Context(), api.Catalog{CSV: []byte("id,duration\nfilm,10\n"), Undelete: true}, nil)
+	requireRefusal(t, err, http.StatusConflict, "add --stage")
 }
