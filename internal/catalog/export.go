@@ -36,7 +36,7 @@ func States(t api.Title) []string {
 		}
 	}
 	slices.Sort(words[1:])
-	return words
+	return slices.Concat(words[:1], slices.DeleteFunc(words[1:], func(word string) bool { return word == t.State }))
 }
 
 // Restricts reports whether an export gave the row's title a restriction.
@@ -70,7 +70,7 @@ func bothDates(from, until time.Time) string {
 
 func checkState(cell string) error {
 	for word := range strings.FieldsSeq(cell) {
-		if !slices.Contains(api.States, word) && !slices.Contains([]string{Staged, Protected, TracksRemoved}, word) {
+		if !slices.Contains(api.States, word) && !slices.Contains([]string{Protected, TracksRemoved}, word) {
 			return fmt.Errorf("its wick_state has %s, which no export writes: an import does not obey that column, so leave it as it was", quote(word))
 		}
 	}

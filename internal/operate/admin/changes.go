@@ -87,7 +87,7 @@ func (h *changeHandler) pin(ctx context.Context, id string, cmd *ledger.Command)
 	}
 	now := time.Now()
 	if !title.Warmable(now) {
-		return refusal(http.StatusConflict, "%s is %s, so it is not warmed", id, api.StateOf(title.Availability, now))
+		return refusal(http.StatusConflict, "%s is %s, so it is not warmed", id, api.StateOf(title, now))
 	}
 	when := binary.BigEndian.AppendUint64(nil, uint64(now.UnixNano())+uint64(len(cmd.Settings)))
 	cmd.Settings = append(cmd.Settings, ledger.Setting{Name: ledger.WarmPrefix + string(title.ID), Value: when})
@@ -206,7 +206,8 @@ func (h *changeHandler) putTitle(w http.ResponseWriter, r *http.Request) {
 			title, err = api.Title{ID: r.PathValue("id"), State: api.Deleted}, nil
 		}
 		reply = title
-		restricted := title.State != api.Available || !title.AvailableUntil.IsZero() || title.Protected
+		isClosed := title.State != api.Available && title.State != api.Staged // which nobody has played
+		restricted := isClosed || !title.AvailableUntil.IsZero() || title.Protected
 		if err == nil && !added && restricted {
 			reply, err = h.takedowns.onceItHolds(r.Context(), title)
 		}

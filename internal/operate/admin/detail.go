@@ -32,7 +32,7 @@ func describe(title *media.Title) api.Title {
 	described := api.Title{
 		ID: string(title.ID.Base()), Revision: title.ID.Revision(), Name: title.Name, Popularity: title.Popularity,
 		Duration: title.Plan.Length().Seconds(), Segments: int(title.Plan.Segments()),
-		SegmentDuration: title.Plan.Time(title.Plan.SegmentFrames).Seconds(), State: api.StateOf(title.Availability, time.Now()),
+		SegmentDuration: title.Plan.Time(title.Plan.SegmentFrames).Seconds(), State: api.StateOf(title, time.Now()),
 		Protected: title.Protection != "", Staged: title.Staged, LiveRevision: liveRevision(title),
 	}
 	if title.From != 0 {

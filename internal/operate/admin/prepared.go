@@ -46,7 +46,7 @@ func (h *changeHandler) checkPreparable(title *media.Title, builds []string) err
 	case title.Replaced:
 		return fmt.Errorf("only a title's newest revision can, so name %s", title.ID.Base())
 	case !title.Warmable(now):
-		return fmt.Errorf("it is %s", api.StateOf(title.Availability, now))
+		return fmt.Errorf("it is %s", api.StateOf(title, now))
 	case !plan.Preparable():
 		return fmt.Errorf(`its ladder has the master's own video: take "source" out of the rungs of the profile %s`, prepare.ProfileOf(plan))
 	case forms == 0:

@@ -41,6 +41,7 @@ type searchEntry struct {
 	popularity   float64
 	text         string // folded
 	availability media.Availability
+	isOffAir     bool // no revision is live
 }
 
 func (s *searcher) search(r *http.Request) (api.Found, error) {
@@ -95,7 +96,7 @@ func (s *searcher) match(query, state string) (best []media.TitleID, matches int
 	words := strings.Fields(fold(query))
 	now := time.Now()
 	for id, entry := range s.index {
-		if state != "" && api.StateOf(entry.availability, now) != state {
+		if state != "" && api.StateOf(&media.Title{Availability: entry.availability, Staged: entry.isOffAir}, now) != state {
 			continue
 		}
 		if slices.ContainsFunc(words, func(word string) bool { return !strings.Contains(entry.text, word) }) {
@@ -129,7 +130,8 @@ func (s *searcher) catchUp() error {
 			clear(s.index)
 		}
 		for _, title := range news.Titles {
-			s.index[title.ID.Base()] = searchEntry{title.Popularity, fold(string(title.ID.Base()) + " " + title.Name), title.Availability}
+			text := fold(string(title.ID.Base()) + " " + title.Name)
+			s.index[title.ID.Base()] = searchEntry{title.Popularity, text, title.Availability, title.Staged && title.Live == ""}
 		}
 		for _, id := range news.Gone {
 			delete(s.index, id)

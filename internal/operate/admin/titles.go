@@ -127,7 +127,7 @@ func (h *titleHandler) titles(r *http.Request) (_ api.TitlePage, err error) {
 		return page, err
 	}
 	wanted := func(title *media.Title) bool {
-		return state == "" || api.StateOf(title.Availability, time.Now()) == state
+		return state == "" || api.StateOf(title, time.Now()) == state
 	}
 	if query.Get("sort") == api.ByDisk {
 		return h.largest(r, limit, wanted)

@@ -83,21 +83,24 @@ const (
 	Withdrawn = "withdrawn"
 	Embargoed = "embargoed"
 	Expired   = "expired"
+	Staged    = "staged"  // it has no live revision yet
 	Deleted   = "deleted" // only in the answer to a change that a deletion has followed
 )
 
 // States lists them all.
-var States = []string{Available, Withdrawn, Embargoed, Expired}
+var States = []string{Available, Withdrawn, Embargoed, Expired, Staged}
 
 // StateOf is the state of a title at some time.
-func StateOf(a media.Availability, now time.Time) string {
-	switch {
+func StateOf(title *media.Title, now time.Time) string {
+	switch a := title.Availability; {
 	case a.Withdrawn:
 		return Withdrawn
 	case !a.Warmable(now):
 		return Expired
 	case !a.Plays(now):
 		return Embargoed
+	case title.Staged && title.Live == "":
+		return Staged
 	}
 	return Available
 }

@@ -187,16 +187,6 @@ func (t *titles) noteDates(title *media.Title, now time.Time) {
 	}
 }
 
-func whyNotPlayed(title *media.Title, now time.Time) string {
-	if state := api.StateOf(title.Availability, now); state != api.Available {
-		return state
-	}
-	if title.Staged && title.Live == "" {
-		return "staged"
-	}
-	return ""
-}
-
 // isAbsent reports whether a title was never imported into this ledger, or is not back yet.
 func isAbsent(id media.TitleID, state ledger.TitleState) bool {
 	return state.Next == id || state.Missing
@@ -248,7 +238,7 @@ func (t *titles) read(id media.TitleID) (map[subject]fact, error) {
 	if fault, isBroken := t.faults[id]; isBroken {
 		kind, data.Reason = broken, fault
 	}
-	if reason := whyNotPlayed(title, now); reason != "" {
+	if reason := api.StateOf(title, now); reason != api.Available {
 		kind, data.Reason = withdrawn, reason
 	}
 	facts[subject{Title: id}] = newFact(kind, data, max(decided.Withdrawn, decided.From, decided.Until, decided.Held))
