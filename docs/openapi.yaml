@@ -40,7 +40,7 @@ paths:
       parameters:
         - {name: after, in: query, schema: {type: string}, description: The previous page's `next`.}
         - {name: limit, in: query, schema: {type: integer}, description: 'From 1 to 50,000. The default is 100.'}
-        - {name: state, in: query, schema: {type: string, enum: [available, withdrawn, embargoed, expired]}, description: List only the titles in this state.}
+        - {name: state, in: query, schema: {type: string, enum: [available, withdrawn, embargoed, expired, staged]}, description: List only the titles in this state.}
         - {name: health, in: query, schema: {type: string, enum: [broken]}, description: 'List only the revisions whose segments can''t be made, all on one page.'}
         - {name: sort, in: query, schema: {type: string, enum: [popularity, disk]}, description: 'With `disk`, list the titles that take the most of the disks, on one page. That reads every segment''s record.'}
         - {name: usage, in: query, schema: {type: integer, enum: [1]}, description: 'Add each title''s source and `usage`, for which every node is asked.'}
@@ -56,7 +56,7 @@ paths:
       description: It takes the admin token, or one with the role `titles`.
       parameters:
         - {name: q, in: query, schema: {type: string}, description: Up to 400 characters.}
-        - {name: state, in: query, schema: {type: string, enum: [available, withdrawn, embargoed, expired]}, description: Find only the titles in this state.}
+        - {name: state, in: query, schema: {type: string, enum: [available, withdrawn, embargoed, expired, staged]}, description: Find only the titles in this state.}
         - {name: stale, in: query, schema: {type: integer, enum: [1]}, description: 'Answer from this node''s ledger as it is, with no need of a majority while its read lease lasts.'}
       responses:
         "200": {description: OK, content: {application/json: {schema: {$ref: '#/components/schemas/Found'}}}}
