@@ -34,9 +34,9 @@ func (p *plan) balance() {
 	if fleet.Slots == 0 {
 		return
 	}
-	before := p.Table
+	before, staying := p.Table, float64(max(1, fleet.Slots-p.slotsHeldByRetirement()))
 	p.moveTitles(&p.Titles, func(taker share.Number, has int) bool {
-		return float64(has+1) <= overdraft*share.TitleSlices*slots[taker]/float64(fleet.Slots)
+		return float64(has+1) <= overdraft*share.TitleSlices*slots[taker]/staying
 	})
 	next := p.Titles
 	p.moveTitles(&next, func(share.Number, int) bool { return true })
@@ -44,6 +44,21 @@ func (p *plan) balance() {
 	if p.Table == before && p.Count() == p.table.Count() {
 		p.relieveCoordinator()
 	}
+}
+
+// slotsHeldByRetirement counts those of a share that is being emptied which can follow its titles only once it is
+// dropped, such as its deputy's own.
+func (p *plan) slotsHeldByRetirement() int {
+	if !p.retiring {
+		return 0
+	}
+	numbers := p.numbers()
+	load := p.deputies[numbers[len(numbers)-1]].load
+	held := load.Fleet.Slots
+	for _, slots := range load.Movable {
+		held -= slots
+	}
+	return max(0, held)
 }
 
 // moveTitles takes a step towards an even spread. mayTake says whether a share that has so many slices may have another.

@@ -55,7 +55,7 @@ type Director struct {
 
 	reviewed    time.Time
 	settling    time.Time // since when the last table has been taking effect
-	titlesMoved time.Time
+	titlesMoved time.Time // zero if none has under this coordinator
 	workerMoved time.Time // when one was last on its way to another share
 	roomySince  time.Time // zero unless one share fewer would do
 	retiring    bool      // the last share is being emptied
@@ -75,7 +75,7 @@ type deputy struct {
 
 // New returns the director of an epoch that has just begun. The table is the ledger's.
 func New(now time.Time, self member.ID, epoch member.Epoch, policy Policy, table *share.Table) *Director {
-	d := &Director{self: self, epoch: epoch, policy: policy, table: table, shunned: map[member.ID]time.Time{}, reviewed: now, titlesMoved: now}
+	d := &Director{self: self, epoch: epoch, policy: policy, table: table, shunned: map[member.ID]time.Time{}, reviewed: now}
 	d.settling, d.patience = now, silentFor
 	for n := range share.Number(share.Max) {
 		s := table.Holder(n, self, epoch)

@@ -73,7 +73,7 @@ func (f *fleet) loads() (loads [share.Max]wire.Load) {
 		load.Fleet = load.Fleet.Plus(wire.Fleet{Workers: 1, Slots: slots})
 		if f.old {
 			load.Unmovable += slots
-		} else {
+		} else if _, isDeputy := f.table.OfDeputy(id); !isDeputy {
 			load.Movable[share.SliceOfWorker(id)] += slots
 		}
 	}

@@ -15,3 +15,5 @@
 **Test.** `TestABatchOfTransfersWaitsForNoStraggler`. Without the rule its batch takes 4 s in place of 0.6 s.
 
 **Cost.** A straggler's object is read twice. A batch of under four transfers still waits for all of them.
+
+**Left.** `TestACatalogueFiveTimesTheDisks` then ran twice on four cores, with all its processes stopped for a quarter of the time. One run passed. In the other a compiler took the same cores for the 8 s before a power cut. Sweeps came every 2.6 s in place of 1.2 s, the disks ran full, and two newcomers were refused for lack of room. Eviction that is short of CPU can still fall behind disks with 6 s of slack.
