@@ -301,3 +301,28 @@ func TestDeputiesThatAreOnlyLateAreNotReplacedInTurn(t *testing.T) {
 	f.pass(700 * time.Millisecond)
 	require.Equal(t, before+3, f.writes, "once they are punctual again")
 }
+
+func TestTheLastShareIsDroppedThoughItsDeputyHasSlotsOfItsOwn(t *testing.T) {
+	f := newFleet(t, 4, 7, 1000)
+	f.pass(time.Minute)
+	require.Equal(t, 2, f.table.Count())
+	clear(f.guests)
+	for id := range member.ID(4) {
+		f.guests[id+1] = 4
+	}
+	f.pass(time.Hour)
+	require.False(t, f.table.Divided())
+}
+
+func TestAnElectionTakesNoWorkersFromABusyShare(t *testing.T) {
+	f := newFleet(t, 4, 80, 100)
+	f.pass(2 * time.Minute)
+	require.Equal(t, 2, f.table.Count())
+	f.wanted[5] = 6500
+	f.pass(2 * time.Minute)
+	f.requireSlots(1)
+	f.elect()
+	f.pass(30 * time.Second)
+	busy := f.loads()[f.table.Titles[5]].Fleet
+	require.GreaterOrEqual(t, busy.Slots, busy.SlotsWanted)
+}

@@ -6,7 +6,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/known"
 )
 
@@ -30,29 +29,4 @@ func TestNoMoreWorkersAreSentToADeputyThatNoneReaches(t *testing.T) {
 		loseWorkers()
 	}
 	known.Excess(t, left-len(f.guests), 0, left)
-}
-
-func TestTheLastShareIsDroppedThoughItsDeputyHasSlotsOfItsOwn(t *testing.T) {
-	f := newFleet(t, 4, 7, 1000)
-	f.pass(time.Minute)
-	require.Equal(t, 2, f.table.Count())
-	clear(f.guests)
-	for id := range member.ID(4) {
-		f.guests[id+1] = 4
-	}
-	f.pass(time.Hour)
-	known.Bug(t, "Should be false", func(t require.TestingT) { require.False(t, f.table.Divided()) })
-}
-
-func TestAnElectionTakesNoWorkersFromABusyShare(t *testing.T) {
-	f := newFleet(t, 4, 80, 100)
-	f.pass(2 * time.Minute)
-	require.Equal(t, 2, f.table.Count())
-	f.wanted[5] = 6500
-	f.pass(2 * time.Minute)
-	f.requireSlots(1)
-	f.elect()
-	f.pass(30 * time.Second)
-	busy := f.loads()[f.table.Titles[5]].Fleet
-	known.Bug(t, `is not greater than or equal to "6500"`, func(t require.TestingT) { require.GreaterOrEqual(t, busy.Slots, busy.SlotsWanted) })
 }
