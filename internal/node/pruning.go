@@ -5,13 +5,14 @@ import (
 
 	"github.com/wick-cluster/wick/internal/catalog/prune"
 	"github.com/wick-cluster/wick/internal/cluster/member"
+	"github.com/wick-cluster/wick/internal/serve/prepared"
 	"github.com/wick-cluster/wick/internal/traffic"
 )
 
-func (n *node) startPruning(meter *traffic.Meter) *prune.Pruner {
+func (n *node) startPruning(meter *traffic.Meter, ladders *prepared.Ladders) *prune.Pruner {
 	pruner := &prune.Pruner{
 		Ledger: n.ledger, Encoder: n.encoder, Reread: n.sources.Reread, History: n.consensus.History,
-		LastPlays: meter.LastPlays, MayLoseLadders: n.mayLoseLadders,
+		LastPlays: meter.LastPlays, Offers: ladders.Offers, MayLoseLadders: n.mayLoseLadders,
 	}
 	schedule := prune.Schedule{
 		Pruner: pruner, Commit: n.commitAndCatchUp, Log: n.Log,

@@ -46,7 +46,7 @@ func (n *node) routes() http.Handler {
 	operators := admin.New(admin.Config{
 		Self: n.Self, Cluster: n.Cluster, Ledger: n.ledger, Consensus: n.consensus, Commit: n.commit.Within(n.roomToGrow),
 		Coordinator: n.demand, Sources: probes, List: n.sources.List, ReadStart: n.sources.ReadStart, Net: n.net, Life: n.life(), Starts: history.Gather, Setbacks: history.GatherSetbacks, Log: n.Log,
-		Roster: n.roster, Traffic: n.meter, Pruner: n.startPruning(n.meter), Suspects: n.suspects.Titles, AccessLogs: story.New(n.net, accessLog),
+		Roster: n.roster, Traffic: n.meter, Pruner: n.startPruning(n.meter, ladders), Suspects: n.suspects.Titles, AccessLogs: story.New(n.net, accessLog),
 		ReadLease: stoppingLease{n.readLease, n.leaving.Load}, MayAnswer: n.mayAnswer,
 		Scratch: filepath.Join(n.Dir, scratchDir), DiskStalled: n.diskStalled, DiskHangs: n.diskHangs, DiskFull: n.diskFull,
 		EverStored: n.copies.EverStored, ProbeTracks: n.pool.ProbeTracks, Variant: n.encoder.Variant,

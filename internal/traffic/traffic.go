@@ -32,7 +32,11 @@ const (
 	recentSteps = 12
 
 	note      = "traffic.1"
-	saveEvery = 5 * time.Minute // which is what a crash loses
+	saveEvery = 5 * time.Minute // which is what a crash loses of the counts
+	// playsNote has the plays since then, so that a crash makes no title seem idle. It is written at the next step, and
+	// takes a title's plays once in playsApart, which is the shortest idleness that an operator can ask about.
+	playsNote  = "plays.1"
+	playsApart = time.Minute
 )
 
 // Counts are those of some period.
@@ -104,13 +108,16 @@ type Meter struct {
 	history
 	steps   periods
 	unsaved bool
+	// latest is what playsNote is to hold.
+	latest    map[titleHash]uint32
+	hasLatest bool // that the disk lacks
 }
 
 // New reads the node's history, and begins to answer other nodes.
 func New(cfg Config) *Meter {
 	auto := promauto.With(cfg.Metrics)
 	m := &Meter{
-		cfg: cfg, steps: periods{},
+		cfg: cfg, steps: periods{}, latest: map[titleHash]uint32{},
 		sent: auto.NewCounter(prometheus.CounterOpts{
 			Name: "wick_origin_sent_bytes_total", Help: "Bytes of the replies to viewers and CDNs. A reply that is cut off counts whole.",
 		}),
@@ -121,6 +128,14 @@ func New(cfg Config) *Meter {
 	data, err := cfg.Notes.ReadNote(note)
 	if err != nil || codec.Unmarshal(data, &m.history) != nil || m.Hours == nil || m.Played == nil {
 		m.history = history{Hours: periods{}, Played: map[titleHash]uint32{}} // it can begin again
+	}
+	var latest map[titleHash]uint32
+	if data, err := cfg.Notes.ReadNote(playsNote); err == nil && codec.Unmarshal(data, &latest) == nil {
+		for title, at := range latest {
+			if at > m.Played[title] {
+				m.Played[title], m.latest[title], m.unsaved = at, at, true
+			}
+		}
 	}
 	m.serveToPeers()
 	return m
@@ -136,6 +151,9 @@ func (m *Meter) Sent(id media.TitleID, bytes int, video time.Duration, isPrepare
 	m.add(now, Counts{Sent: uint64(bytes), Video: video})
 	if video > 0 {
 		m.Played[title] = uint32(now.Unix())
+		if now.Sub(timeOf(m.latest[title])) >= playsApart {
+			m.latest[title], m.hasLatest = m.Played[title], true
+		}
 	}
 }
 
@@ -162,6 +180,7 @@ func (m *Meter) Run(ctx context.Context) {
 			m.save()
 			saved = now
 		}
+		m.saveLatest()
 	}
 }
 
@@ -181,5 +200,23 @@ func (m *Meter) save() {
 	}
 	if err != nil {
 		m.cfg.Log.Warn("could not write down the node's traffic", "error", err)
+		return
 	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	maps.DeleteFunc(m.latest, func(title titleHash, at uint32) bool { return at <= copied.Played[title] })
+}
+
+// saveLatest leaves it to save to report a disk that fails.
+func (m *Meter) saveLatest() {
+	m.mu.Lock()
+	if !m.hasLatest || m.cfg.Notes.Stalled() {
+		m.mu.Unlock()
+		return
+	}
+	latest := maps.Clone(m.latest)
+	m.hasLatest = false
+	m.mu.Unlock()
+	data, _ := cbor.Marshal(latest) // it is plain data
+	_ = m.cfg.Notes.WriteNote(playsNote, data)
 }

@@ -144,3 +144,33 @@ func TestPruneAfterTakesWhatIsIdleExpiredOrReplaced(t *testing.T) {
 	assert.True(t, c.Nodes[0].Record(slow).Saved)
 	assert.Contains(t, string(c.Nodes[0].Get("/titles/prepared/master.m3u8").Body), "/360p-h264/")
 }
+
+func TestAPlayOutlastsACrashOfItsNode(t *testing.T) {
+	if rig.Simulates(t, TestAPlayOutlastsACrashOfItsNode) {
+		return
+	}
+	c := cluster{rig.Up(t, rig.Options{Burn: 0.0001, BytesScale: rig.PackScale, Catalog: "id,duration\nidle,4\nplayed,4\n"}), t}
+	c.Nodes[1].Segment(media.Key{Title: "idle"}).Whole(t)
+	c.Nodes[1].Segment(media.Key{Title: "played"}).Whole(t)
+	time.Sleep(3 * time.Minute)
+	c.Nodes[1].Segment(media.Key{Title: "played"}).Whole(t)
+	time.Sleep(6 * time.Second)
+	rig.Kill(c.Nodes[1])
+	c.Nodes[1].Start()
+	c.Coordinator()
+	c.await("all nodes are up", func() bool { return c.Nodes[0].Status().NodesUp == 3 })
+	assert.Regexp(t, `^idle: .*\nPruned 1 title`, c.Wick("catalog", "prune", "--idle", "1m", "--yes"))
+}
+
+func TestASegmentThatIsPrunedJustAfterItsSaveIsSavedAgainByItsNextViewer(t *testing.T) {
+	if rig.Simulates(t, TestASegmentThatIsPrunedJustAfterItsSaveIsSavedAgainByItsNextViewer) {
+		return
+	}
+	c := cluster{rig.Up(t, rig.Options{Burn: 0.0001, BytesScale: rig.PackScale, Catalog: "id,duration\nfilm,4\n"}), t}
+	key := media.Key{Title: "film"}
+	hash := c.Nodes[1].Segment(key).Whole(t)
+	c.Wick("catalog", "prune", "film", "--yes")
+	time.Sleep(time.Second)
+	assert.Equal(t, hash, c.Nodes[1].Segment(key).Whole(t))
+	assert.True(t, c.Nodes[1].Record(key).Saved)
+}

@@ -15,7 +15,6 @@ import (
 	"time"
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
-	"github.com/wick-cluster/wick/internal/dispatch/prepare"
 	"github.com/wick-cluster/wick/internal/encode"
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/media"
@@ -35,6 +34,8 @@ type Pruner struct {
 	Reread    func(context.Context, *media.Source) (media.Source, error)
 	History   func() member.History
 	LastPlays func(context.Context, []media.TitleID) (last []traffic.LastPlay, missing []member.ID)
+	// Offers reports whether new viewers get a prepared ladder, which takes a copy of each segment within reach.
+	Offers func(*media.Title, media.Form) bool
 	// MayLoseLadders, if set, reports whether replaced quick rungs must stay, for the viewers who come after a great loss.
 	MayLoseLadders func() bool
 }
@@ -112,19 +113,11 @@ func (p *Pruner) pruneReplaced(ctx context.Context, title *media.Title, commit C
 	if p.MayLoseLadders != nil && p.MayLoseLadders() {
 		return nil
 	}
-	ladder, segments := title.Plan.LadderIn(media.SlowH264), title.Plan.Segments()
-	if len(ladder) == 0 || !prepare.FormsOf(p.Ledger, &title.Plan).Has(media.SlowH264) {
+	if !p.Offers(title, media.SlowH264) {
 		return nil
 	}
-	if _, saved, err := p.Ledger.Record(title.Key(ladder[0].Rendition, segments-1)); !saved { // which settles it for most titles
-		return err
-	}
 	var replaced []media.Key
-	for _, rung := range ladder {
-		saved, err := p.Ledger.Saved(title.Key(rung.Rendition, 0), segments)
-		if err != nil || slices.Contains(saved, false) {
-			return err
-		}
+	for _, rung := range title.Plan.LadderIn(media.SlowH264) {
 		replaced = append(replaced, title.Key(rung.Rendition.Quick(), 0))
 	}
 	return p.pruneTitle(ctx, title, replaced, commit, report)

@@ -18,6 +18,7 @@ import (
 	"github.com/wick-cluster/wick/internal/known"
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/media"
+	"github.com/wick-cluster/wick/internal/operate/api"
 	"github.com/wick-cluster/wick/internal/source"
 )
 
@@ -132,4 +133,23 @@ func TestATitleThatWasWarmedForItsPreparedLadderKeepsItsCopiesInANewRevision(t *
 	_, _ = s.commit(t.Context(), ledger.Command{Titles: []media.Title{second}})
 	kept := s.isPassedOver(encoder{body: "saved"})
 	known.Bug(t, "Should be true", func(t require.TestingT) { require.True(t, kept) })
+}
+
+func TestQuickRungsStayWhileNewViewersCannotHaveThePreparedLadder(t *testing.T) {
+	s := newShelf(t)
+	var cmd ledger.Command
+	for _, rung := range s.film.Plan.LadderIn(media.SlowH264) {
+		for index := range s.film.Plan.Segments() {
+			record := ledger.Record{Digest: media.Sum([]byte("saved")), Size: 5, Holders: []member.ID{1, 2}}
+			cmd.Adopt = append(cmd.Adopt, ledger.Adoption{Key: s.film.Key(rung.Rendition, index), Record: record})
+		}
+	}
+	_, _ = s.commit(t.Context(), cmd)
+	for _, isInReach := range []bool{false, true} {
+		pruner := &Pruner{Ledger: s.Ledger, Offers: func(*media.Title, media.Form) bool { return isInReach }}
+		pruner.History = func() member.History { return 1 }
+		var report api.Pruned
+		require.NoError(t, pruner.pruneReplaced(t.Context(), s.film, nil, &report))
+		require.Equal(t, isInReach, len(report.Titles) == 1)
+	}
 }

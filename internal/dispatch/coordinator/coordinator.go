@@ -11,6 +11,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -105,6 +106,10 @@ func New(config Config) *Coordinator {
 	c.Ledger.Watch(func(change ledger.Change) {
 		if change.Shares || change.Restored {
 			c.noteChange()
+		}
+		if t := c.term.Load(); t != nil && change.Pruned {
+			keys := slices.Clone(change.Moved)
+			go t.post(func(time.Time) { t.queue.Pruned(keys) })
 		}
 	})
 	c.Consensus.OnLeader(func(id member.ID, _ member.Epoch) {

@@ -258,6 +258,13 @@ type made struct {
 	record *ledger.Record
 }
 
+// Pruned has the queue forget that it has lately had some segments saved, or it would answer with their old records.
+func (q *Queue) Pruned(keys []media.Key) {
+	for _, key := range keys {
+		q.made.Delete(key)
+	}
+}
+
 // age is at least how long ago a saved segment was recorded.
 func (q *Queue) age(now time.Time, key media.Key) time.Duration {
 	if m, ok := q.made.Get(now, key); ok {

@@ -89,6 +89,15 @@ func (l *Ladders) InReach(title *media.Title) (ladders []offer.Prepared) {
 	return ladders
 }
 
+// Offers reports whether InReach has the ladder of one form.
+func (l *Ladders) Offers(title *media.Title, form media.Form) bool {
+	if !prepare.FormsOf(l.ledger, &title.Plan).Has(form) {
+		return false
+	}
+	_, whole, inReach := l.read(title, form)
+	return whole && inReach
+}
+
 // Recorded gives a ladder whose segments all have records, wherever their copies are.
 func (l *Ladders) Recorded(title *media.Title, form media.Form) (_ offer.Prepared, whole bool) {
 	ladder, whole, _ := l.read(title, form)
