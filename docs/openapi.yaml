@@ -1129,6 +1129,7 @@ components:
         out_of_reach: {type: object, additionalProperties: {type: array, items: {type: integer}}, description: 'Has, for each rendition, the saved segments that only the nodes in the request''s "down" hold.'}
         saved_segments: {type: integer}
         saved_bytes: {type: integer, format: int64, description: Of one copy.}
+        lone_copies: {type: integer, description: 'Counts the saved segments that have lost one of their two copies, and wait for repair.'}
         health: {$ref: '#/components/schemas/Health'}
         prepared: {type: array, items: {$ref: '#/components/schemas/PreparedLadder'}, description: Has the ladders that idle slots make. `saved` and its totals leave their segments out.}
         unsettled: {type: string, description: 'Says why a rotation of the admin token must be repeated, with the new token, before it is final.'}
@@ -1978,6 +1979,7 @@ components:
         out_of_reach: {type: object, additionalProperties: {type: array, items: {type: integer}}, description: 'Has, for each rendition, the saved segments that only the nodes in the request''s "down" hold.'}
         saved_segments: {type: integer}
         saved_bytes: {type: integer, format: int64, description: Of one copy.}
+        lone_copies: {type: integer, description: 'Counts the saved segments that have lost one of their two copies, and wait for repair.'}
         health: {$ref: '#/components/schemas/Health'}
         prepared: {type: array, items: {$ref: '#/components/schemas/PreparedLadder'}, description: Has the ladders that idle slots make. `saved` and its totals leave their segments out.}
     TitleChange:

@@ -116,7 +116,11 @@ func printSummary(out io.Writer, c api.Cluster) {
 			line("Wanted", "%s, for every viewer to get the whole ladder", count(c.Fleet.SlotsWanted, "slot"))
 		}
 		if c.Fleet.Carries != nil {
-			line("Could carry", "%s", describeAudience(*c.Fleet.Carries))
+			audience := describeAudience(*c.Fleet.Carries)
+			if c.UnderReplicated > 0 { // the figure takes every recorded segment to have a copy
+				audience = "after repair, " + audience
+			}
+			line("Could carry", "%s", audience)
 		}
 		if all.stored > 0 {
 			line("Stored", "%s on the disks that are up", attention.Bytes(int64(all.stored)))

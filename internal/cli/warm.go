@@ -94,6 +94,7 @@ func countSaved(title api.Title) (t tally) {
 	for _, marks := range title.Saved {
 		t = t.plus(tally{saved: strings.Count(marks, "1"), total: len(marks)})
 	}
+	t.saved = max(0, t.saved-title.LoneCopies)
 	if title.Health != nil && title.Health.State == api.Broken {
 		t.failure = cmp.Or(title.Health.Reason, "the title is broken")
 	}

@@ -137,6 +137,7 @@ type node struct {
 	sources   *source.Library
 	pool      *pool.Encoder
 	repairer  *repair.Service
+	inquiry   *repair.Inquiry
 	worker    *worker.Worker
 	roster    *roster.Roster
 	suspects  *suspects.List
@@ -323,15 +324,16 @@ func (n *node) startWork() {
 	n.stills.Share(n.owners(), renewer.Unread)
 
 	n.meter = n.startMeter()
-	queues := coordinator.New(coordinator.Config{
-		Self: n.Self, Net: n.net, Consensus: n.consensus, Ledger: n.ledger, Cost: n.encoder.Cost, Prewarm: n.prewarms, Fleet: n.demand.Fleet,
-		Boot: n.boot, Commit: n.commit, Log: n.Log, Metrics: n.metrics, StaleEpoch: staleEpoch,
-		HasArchive: n.hasArchive, Played: n.playedAmong,
-	})
 	n.repairer = repair.New(repair.Config{
 		Self: n.Self, Net: n.net, Ledger: n.ledger, Store: n.store, Copies: n.copies, Commit: n.commit, Demand: n.demand,
 		Archive: n.archive, Limits: n.Repair, SlotsAreShort: n.demand.SlotsAreShort, CommitLag: n.demand.UnconfirmedFor,
 		Log: n.Log, Metrics: n.metrics,
+	})
+	n.inquiry = repair.NewInquiry(n.net, n.repairer)
+	queues := coordinator.New(coordinator.Config{
+		Self: n.Self, Net: n.net, Consensus: n.consensus, Ledger: n.ledger, Cost: n.encoder.Cost, Prewarm: n.prewarms, Fleet: n.demand.Fleet,
+		Boot: n.boot, Commit: n.commit, Log: n.Log, Metrics: n.metrics, StaleEpoch: staleEpoch,
+		HasArchive: n.hasArchive, Played: n.playedAmong, HasCopies: n.inquiry.HasCopies,
 	})
 	n.worker = worker.New(worker.Config{
 		Slots: n.Slots, Net: n.net, Consensus: n.consensus, Shares: n.ledger.Shares, Encoder: n.encoder, Copies: n.copies, Holder: n.heartbeat, Audit: n.startAudit(),

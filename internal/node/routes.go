@@ -50,7 +50,7 @@ func (n *node) routes() http.Handler {
 		ReadLease: stoppingLease{n.readLease, n.leaving.Load}, MayAnswer: n.mayAnswer,
 		Scratch: filepath.Join(n.Dir, scratchDir), DiskStalled: n.diskStalled, DiskHangs: n.diskHangs, DiskFull: n.diskFull,
 		EverStored: n.copies.EverStored, ProbeTracks: n.pool.ProbeTracks, Variant: n.encoder.Variant,
-		Settings: n.settings, UnlistedFolder: n.archive.Unlisted, TryArchive: n.archive.Try, ArchiveReach: n.archive.Reach, FindLost: n.repairer.FindLost,
+		Settings: n.settings, UnlistedFolder: n.archive.Unlisted, TryArchive: n.archive.Try, ArchiveReach: n.archive.Reach, FindLost: n.repairer.FindLost, RemainingHolders: n.inquiry.Holders,
 		Archive: disksFirst{n.archive, n.copies}, Decisions: n.decisions, FileOnDisk: n.fileOnDisk,
 		Superseded: n.consensus.Superseded, Remains: n.remains, Process: n.describe, Restart: func() { n.halt(ErrRestart) }, Found: n.found, AcceptLoss: n.acceptLoss,
 	})

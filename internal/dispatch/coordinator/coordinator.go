@@ -77,7 +77,9 @@ type Config struct {
 	// Played, if set, gives those of some titles whose video any node has lately sent.
 	Played     func(context.Context, []media.TitleID) []media.TitleID
 	HasArchive func() bool // whether saved segments are written to one, if set
-	Log        *slog.Logger
+	// HasCopies, if set, asks a title's holders whether its saved segments still exist.
+	HasCopies func(ctx context.Context, id media.TitleID, prepared bool) bool
+	Log       *slog.Logger
 	// Fleet is what this node last heard from any coordinator.
 	Fleet func() wire.Fleet
 	// Metrics gets wick_segments_saved_total, among others.

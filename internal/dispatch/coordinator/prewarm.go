@@ -58,6 +58,8 @@ type feeder struct {
 	fleet    atomic.Pointer[prewarm.Fleet]
 	titles   sharing.Titles   // the planner's
 	broken   []ledger.Setting // as the planner's goroutine last saw them
+
+	isUnpinning atomic.Bool
 }
 
 func (f *feeder) carries(slots float64) *wire.Audience {
@@ -182,13 +184,25 @@ func (t *term) pins() (pins []prewarm.Pin) {
 	return slices.DeleteFunc(pins, func(pin prewarm.Pin) bool { return !t.feeder.titles.Has(pin.ID) })
 }
 
-// unpin removes the pins of titles that are saved.
+// unpin removes the pins of titles that are saved. A title whose copies are lost keeps its pin, by which repair puts it
+// first. Its holders may be slow to say, so the planner does not wait for them.
 func (t *term) unpin(pins []prewarm.Pin) {
-	var settings []ledger.Setting
-	for _, pin := range pins {
-		settings = append(settings, ledger.Setting{Name: settingOf(pin)})
+	if len(pins) == 0 || !t.feeder.isUnpinning.CompareAndSwap(false, true) {
+		return
 	}
-	t.set(settings)
+	go func() {
+		defer t.feeder.isUnpinning.Store(false)
+		var settings []ledger.Setting
+		for _, pin := range pins {
+			if t.ctx.Err() != nil {
+				return
+			}
+			if t.HasCopies == nil || t.HasCopies(t.ctx, pin.ID, pin.Prepared) {
+				settings = append(settings, ledger.Setting{Name: settingOf(pin)})
+			}
+		}
+		t.set(settings)
+	}()
 }
 
 // set changes settings without waiting. Whatever fails is written again later.

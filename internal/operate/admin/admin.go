@@ -99,6 +99,8 @@ type Config struct {
 	ArchiveReach func() saved.ArchiveState
 	// FindLost names the nodes and folders that have tracks of a title which the ledger does not know.
 	FindLost func(context.Context, media.TitleID) ([]string, error)
+	// RemainingHolders, if set, gives those of each segment of a revision of which some holder lacks its copy.
+	RemainingHolders func(context.Context, *media.Title) (map[media.Key][]member.ID, error)
 	// Variant describes a rendition.
 	Variant func(*media.Plan, media.Rendition) (media.Variant, error)
 	// ProbeTracks plans the tracks of a file of subtitles or audio, for a film.

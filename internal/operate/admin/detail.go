@@ -73,7 +73,7 @@ func (h *titleHandler) title(r *http.Request) (api.Title, error) {
 	return reply, err
 }
 
-// detail describes a title in full. If it may be stale, the coordinator is not asked for its health.
+// detail describes a title in full. If it may be stale, neither the coordinator nor its holders are asked.
 func (h *titleHandler) detail(ctx context.Context, id string, stale bool, down member.Set) (reply api.Title, err error) {
 	title, err := h.findTitle(ctx, id)
 	if err != nil {
@@ -92,10 +92,27 @@ func (h *titleHandler) detail(ctx context.Context, id string, stale bool, down m
 	for _, track := range title.Plan.Tracks() {
 		marks[track.Rendition] = bytes.Repeat([]byte{'0'}, reply.Segments)
 	}
-	up, short := h.Coordinator.View().Up, 0
+	up, short, lost := h.Coordinator.View().Up, 0, 0
 	ladders := h.newPreparedTally(&title.Plan)
 	reply.OutOfReach = map[string][]uint32{}
+	var remaining map[media.Key][]member.ID
+	if !stale && h.RemainingHolders != nil {
+		remaining, err = h.RemainingHolders(ctx, title)
+		if err != nil {
+			return reply, err
+		}
+	}
 	err = h.eachRecord(title, func(key media.Key, record ledger.Record) {
+		if holders, isAmiss := remaining[key]; isAmiss {
+			record.Holders = holders
+			if len(holders) == 0 && !record.Facts.Archived {
+				lost++
+				return
+			}
+			if _, isListed := marks[key.Rendition]; isListed && len(holders) == 1 && !record.Facts.Archived {
+				reply.LoneCopies++
+			}
+		}
 		if key.Rendition.IsPrepared() {
 			ladders.add(key, record, up)
 		} else {
@@ -117,7 +134,7 @@ func (h *titleHandler) detail(ctx context.Context, id string, stale bool, down m
 		}
 	}
 	if !stale {
-		reply.Health = h.health(ctx, title, short, reply.Prepared)
+		reply.Health = h.health(ctx, title, short, lost, reply.Prepared)
 	}
 	return reply, err
 }
@@ -174,7 +191,7 @@ func (h *titleHandler) eachRecord(title *media.Title, visit func(media.Key, ledg
 }
 
 // health also notes the failures of the title's prepared ladders in those.
-func (h *titleHandler) health(ctx context.Context, title *media.Title, short int, ladders []api.PreparedLadder) *api.Health {
+func (h *titleHandler) health(ctx context.Context, title *media.Title, short, lost int, ladders []api.PreparedLadder) *api.Health {
 	if broken := h.unreadableKeys(title); broken != nil {
 		return broken
 	}
@@ -202,6 +219,9 @@ func (h *titleHandler) health(ctx context.Context, title *media.Title, short int
 	}
 	if passing != nil {
 		return passing
+	}
+	if lost > 0 {
+		return &api.Health{State: api.Degraded, Reason: fmt.Sprintf("%d of its segments have lost their copies, and are being made again", lost)}
 	}
 	if short > 0 {
 		return &api.Health{State: api.Degraded, Reason: fmt.Sprintf("%d of its segments lack a second live copy", short)}

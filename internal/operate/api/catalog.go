@@ -55,7 +55,9 @@ type Title struct {
 	OutOfReach    map[string][]uint32 `json:"out_of_reach,omitempty"`
 	SavedSegments int                 `json:"saved_segments,omitempty"`
 	SavedBytes    int64               `json:"saved_bytes,omitempty"` // of one copy
-	Health        *Health             `json:"health,omitempty"`
+	// LoneCopies counts the saved segments that have lost one of their two copies, and wait for repair.
+	LoneCopies int     `json:"lone_copies,omitempty"`
+	Health     *Health `json:"health,omitempty"`
 	// Prepared has the ladders that idle slots make. Saved and its totals leave their segments out.
 	Prepared []PreparedLadder `json:"prepared,omitempty"`
 }

@@ -18,6 +18,7 @@
 //	separate two copies that share a host or zone spread.go, zones.go
 //	give prepared segments extra copies          extra.go
 //	record copies that outlived their ledger     survivors.go
+//	mend first the titles that are being warmed  pinned.go
 package repair
 
 import (
@@ -130,6 +131,7 @@ type Service struct {
 	toSweep        chan []stray
 	toErase        chan struct{}
 	toMakeRoom     chan struct{}
+	soundness      soundness
 	transfers      transferPool // to and from the archive
 	uploading      sync.Map     // disk.Copy to a channel that is closed when its upload ends
 	awaitingUpload atomic.Int64
@@ -172,6 +174,7 @@ func New(cfg Config) *Service {
 		s.repaired.WithLabelValues(a.String())
 	}
 	s.wiped.Store(cfg.Store.Empty())
+	s.followRestores()
 	cfg.Copies.BeforeSaves(s.recordIfEvicted)
 	return s
 }
@@ -188,7 +191,7 @@ func (s *Service) Run(ctx context.Context) {
 	defer parts.Wait()
 	for _, part := range []func(context.Context){
 		s.watch, s.scrub, s.sweep, s.recordSurvivors, s.bequeathLost, s.eraseDeleted, s.spreadFresh,
-		s.writeThrough, s.backfillArchive,
+		s.writeThrough, s.backfillArchive, s.mendPinned,
 		s.makeRoom, s.tendArchive, s.searchArchive, s.scrubArchive, s.eraseLateUploads, s.recallWatched, s.cfg.Archive.Probe, s.cfg.Archive.KeepUses,
 	} {
 		parts.Go(func() { s.keepRunning(ctx, part) })

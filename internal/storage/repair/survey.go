@@ -28,6 +28,7 @@ type surveyor struct {
 	unlisted     []*disk.UnlistedError  // the folders that the walk missed
 	lookups      int                    // the survey's cost
 	lostHere     int                    // copies that it counted as lost
+	missed       int                    // those, and the ones that the keeper counts
 	sharingZone  uint64                 // segments with both copies in this zone, of which this node should move its own
 	coveredSaves uint64                 // Service.savedInOneZone as it began
 	strays       []stray                // for the sweep
@@ -59,6 +60,7 @@ func (v *surveyor) survey(ctx context.Context, exact bool) {
 
 	_ = v.cfg.Store.Rediscover() // the copies in a pack that can't be read show as missing
 	v.check(v.cfg.Store.Compact())
+	index := uint64(v.cfg.Ledger.Applied())
 	before := v.cfg.Ledger.Held(v.cfg.Self)
 	v.noteDamage(ctx)
 	sound := v.walkDisk(ctx)
@@ -66,7 +68,15 @@ func (v *surveyor) survey(ctx context.Context, exact bool) {
 	steady := accounted == before && before == v.cfg.Ledger.Held(v.cfg.Self)
 	countsAreTrusted := steady || !exact
 	noneIsMissing := accounted >= before && countsAreTrusted
-	if ctx.Err() != nil || noneIsMissing {
+	if ctx.Err() != nil {
+		return
+	}
+	defer func() {
+		if v.missed == 0 && ctx.Err() == nil && v.trouble.Load() == nil {
+			v.soundness.surveyed.Store(index)
+		}
+	}()
+	if noneIsMissing {
 		return
 	}
 	if accounted < before && before <= v.cfg.Ledger.Held(v.cfg.Self) { // an estimate, since the scan takes as long as the mending
@@ -81,6 +91,10 @@ func (v *surveyor) assign(ctx context.Context, c disk.Copy, r ledger.Record, sou
 	d := v.view.judge(c.Key, r.Holders, sound)
 	if d.lost {
 		v.lostHere++
+	}
+	if !sound {
+		v.missed++
+		v.soundness.surveyed.Store(0)
 	}
 	if sound && v.view.leavesZone(v.view.partner(r.Holders)) {
 		v.sharingZone++
