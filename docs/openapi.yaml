@@ -1104,7 +1104,7 @@ components:
         popularity: {type: number}
         segments: {type: integer, description: In each rendition.}
         segment_duration: {type: number, description: 'That of every segment but the last and those beside a cue, in seconds.'}
-        state: {type: string, enum: [available, withdrawn, embargoed, expired, deleted]}
+        state: {type: string, enum: [available, withdrawn, embargoed, expired, staged, deleted]}
         available_from: {type: string, format: date-time}
         available_until: {type: string, format: date-time}
         protected: {type: boolean, description: It plays only encrypted.}
@@ -1954,7 +1954,7 @@ components:
         popularity: {type: number}
         segments: {type: integer, description: In each rendition.}
         segment_duration: {type: number, description: 'That of every segment but the last and those beside a cue, in seconds.'}
-        state: {type: string, enum: [available, withdrawn, embargoed, expired, deleted]}
+        state: {type: string, enum: [available, withdrawn, embargoed, expired, staged, deleted]}
         available_from: {type: string, format: date-time}
         available_until: {type: string, format: date-time}
         protected: {type: boolean, description: It plays only encrypted.}

@@ -25,7 +25,7 @@ type Title struct {
 	Segments   int     `json:"segments"` // in each rendition
 	// SegmentDuration is that of every segment but the last and those beside a cue, in seconds.
 	SegmentDuration float64   `json:"segment_duration"`
-	State           string    `json:"state" enum:"available,withdrawn,embargoed,expired,deleted"`
+	State           string    `json:"state" enum:"available,withdrawn,embargoed,expired,staged,deleted"`
 	AvailableFrom   time.Time `json:"available_from,omitzero"`
 	AvailableUntil  time.Time `json:"available_until,omitzero"`
 	Protected       bool      `json:"protected,omitempty"` // it plays only encrypted
