@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/wick-cluster/wick/internal/known"
 	"github.com/wick-cluster/wick/internal/node/local"
 	"github.com/wick-cluster/wick/test/harness"
 	"github.com/wick-cluster/wick/test/rig"
@@ -97,14 +98,15 @@ func TestCopiesLeaveTheLastInodesToTheLedger(t *testing.T) {
 }
 
 func TestARecoveryFromAFullDiskIsRefusedUntilThereIsRoom(t *testing.T) {
-	refusesARecoveryUntilThereIsRoom(t, func(d *rig.Disk) func() { return d.Fill(0) })
+	refusal := refusesARecoveryUntilThereIsRoom(t, func(d *rig.Disk) func() { return d.Fill(0) })
+	known.Bug(t, "too full", func(t require.TestingT) { require.Empty(t, refusal) })
 }
 
 func TestARecoveryFromADiskWithNoFreeInodeIsRefusedUntilThereIsRoom(t *testing.T) {
 	refusesARecoveryUntilThereIsRoom(t, (*rig.Disk).UseUpInodes)
 }
 
-func refusesARecoveryUntilThereIsRoom(t *testing.T, fill func(*rig.Disk) (free func())) {
+func refusesARecoveryUntilThereIsRoom(t *testing.T, fill func(*rig.Disk) (free func())) (refusal string) {
 	rig.Parallel(t)
 	c := rig.Up(t, rig.Options{Nodes: 3})
 	disks := c.MountDisksOf("512M")
@@ -133,4 +135,5 @@ func refusesARecoveryUntilThereIsRoom(t *testing.T, fill func(*rig.Disk) (free f
 	free()
 	recovered, _ := rig.Run(t, rig.Binary(t), args...)
 	require.Contains(t, recovered, "The cluster is recovered")
+	return string(out)
 }
