@@ -21,6 +21,8 @@ type listing struct {
 	HadSource bool      `cbor:"4,keyasint,omitempty"` // the title is deleted, and was no stand-in
 	// Warm says that an operator has asked for the title to be wholly saved, so each new revision is pinned.
 	Warm bool `cbor:"7,keyasint,omitempty"`
+	// WarmPrepared says the same of its prepared ladders.
+	WarmPrepared bool `cbor:"8,keyasint,omitempty"`
 	// Release 0.4 wrote these too.
 	Asked  unread `cbor:"5,keyasint,omitzero"`
 	Quotes unread `cbor:"6,keyasint,omitzero"`

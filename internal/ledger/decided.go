@@ -106,10 +106,11 @@ func (s *state) meets(conditions []Setting) bool {
 type TitleState struct {
 	Current *media.Title // nil if the id was never used, or is deleted
 	// Next is the id under which new media would be imported. It is the catalogue's own only if that was never used.
-	Next      media.TitleID
-	HadSource bool // it is deleted, and was no stand-in
-	Decided   Decisions
-	Warm      bool // an operator has asked for it to be wholly saved
+	Next         media.TitleID
+	HadSource    bool // it is deleted, and was no stand-in
+	Decided      Decisions
+	Warm         bool // an operator has asked for it to be wholly saved
+	WarmPrepared bool // or for its prepared ladders to be
 	// Deleted says that only an undeletion may give it media. Another cluster's backup leaves a title so with no tombstone.
 	Deleted bool
 	// Ended says that an operator deleted the whole title in this ledger. Tombstones that were merged never prove that.
@@ -148,7 +149,8 @@ func titleStateOf(db reader, id media.TitleID) (s TitleState, err error) {
 	if err != nil {
 		return s, err
 	}
-	s = TitleState{Next: id.At(listed.Revision + 1), HadSource: listed.HadSource, Warm: listed.Warm, Decided: listed.Decided, Availability: listed.Availability}
+	s = TitleState{Next: id.At(listed.Revision + 1), HadSource: listed.HadSource, Decided: listed.Decided, Availability: listed.Availability}
+	s.Warm, s.WarmPrepared = listed.Warm, listed.WarmPrepared
 	stored, used, err := storedTitleOf(db, id.At(listed.Revision))
 	if !used && err == nil && listed != firstListing {
 		s.Availability, err = afterUndeletion(db, id)

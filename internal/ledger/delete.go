@@ -100,7 +100,8 @@ func (d *catalogTxn) deleteTitle(deletion Deletion, result *Result) error {
 		}
 	}
 	l.Decided = l.Decided.deletedAt(d.applied)
-	l.Availability, l.Warm = media.Availability{Withdrawn: true, Protection: l.Availability.Protection}, false
+	l.Availability = media.Availability{Withdrawn: true, Protection: l.Availability.Protection}
+	l.Warm, l.WarmPrepared = false, false
 	d.writeListing(id, l)
 	for revision := l.Revision; revision >= 1 && err == nil; revision-- { // a revision may lend tracks to later ones
 		err = d.deleteRevisionAndTracks(id.At(revision))

@@ -18,8 +18,10 @@ type Edit struct {
 	// decision. The command is refused if the revision is no longer new, or no longer current. A revision that
 	// it adds to a title takes over the title's name and popularity, which only the edit changes.
 	Media media.TitleID `cbor:"7,keyasint,omitempty"`
-	// Warm says whether the title's later revisions are to be pinned.
+	// Warm says whether the title's later revisions are to be pinned. False ends WarmPrepared too.
 	Warm *bool `cbor:"10,keyasint,omitzero"`
+	// WarmPrepared has their prepared ladders pinned, from cluster version 10.
+	WarmPrepared bool `cbor:"120,keyasint,omitempty"`
 	// Protection is empty to let the title play in clear again.
 	Protection *media.Protection `cbor:"11,keyasint,omitzero"`
 	// Held stages the revisions after the one that it names, or promotes them if it is empty. See air.go.
@@ -91,9 +93,15 @@ func (d *catalogTxn) edit(e Edit, result *Result) error {
 
 	listed.Availability = title.Availability
 	assign(&listed.Warm, e.Warm)
-	listed.Warm = listed.Warm && !title.Withdrawn
+	listed.WarmPrepared = listed.WarmPrepared || e.WarmPrepared
+	if isCancelled := e.Warm != nil && !*e.Warm; isCancelled || title.Withdrawn {
+		listed.Warm, listed.WarmPrepared = false, false
+	}
 	if listed.Warm && d.added[id] {
-		d.movePin(id)
+		d.movePin(WarmPrefix, id)
+	}
+	if listed.WarmPrepared && d.added[id] {
+		d.movePin(WarmPreparedPrefix, id)
 	}
 	if listed != before {
 		d.writeListing(id, listed)

@@ -42,7 +42,9 @@ func (t *txn) prune(prunings []Pruning, dropped *Dropped) error {
 			return err
 		}
 		isInDoubt := t.settings.get(SuspectPrefix+string(name)) != nil || t.settings.get(BrokenPrefix+string(name)) != nil
-		if listed.Warm || isInDoubt || t.deleted(name) {
+		isQuickRung := p.First.Rendition.Kind() == media.Video && !p.First.Rendition.IsPrepared()
+		keepsPrepared := listed.WarmPrepared && !isQuickRung
+		if listed.Warm || keepsPrepared || isInDoubt || t.deleted(name) {
 			continue
 		}
 		if err := t.pruneTrack(p, dropped); err != nil {

@@ -182,6 +182,17 @@ func TestATitleThatIsWarmedOrSuspectMeanwhileIsNotPruned(t *testing.T) {
 	}
 }
 
+func TestATitleThatIsWarmedForItsPreparedLadderMeanwhileLosesOnlyQuickRungs(t *testing.T) {
+	f := fixture{OpenMemory(), t}.seeded()
+	quick, slow := film(0), film(0)
+	slow.Rendition = slow.Rendition.In(media.SlowH264)
+	f.claim(claim(quick, "body", 1, 2))
+	f.claim(claim(slow, "body", 1, 2))
+	f.run(Command{Edits: []Edit{{ID: "film", WarmPrepared: true}}})
+	require.Equal(t, 1, f.run(Command{Prune: []Pruning{{First: quick, Count: 1}, {First: slow, Count: 1}}}).Pruned.Segments)
+	require.Len(t, f.record(slow).Holders, 2)
+}
+
 func TestATitleCountsAsPrunedUntilItsFirstSegmentIsSavedAgain(t *testing.T) {
 	f := fixture{OpenMemory(), t}.seeded()
 	var states []bool

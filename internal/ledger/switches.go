@@ -112,6 +112,13 @@ func pinnedBy(s Setting) media.TitleID {
 	return ""
 }
 
+// IsPinned reports whether a revision has a pin of either kind.
+func (l *Ledger) IsPinned(id media.TitleID) bool {
+	_, quick := l.Setting(WarmPrefix + string(id))
+	_, prepared := l.Setting(WarmPreparedPrefix + string(id))
+	return quick || prepared
+}
+
 func (t *txn) noteSwitched(name string) {
 	t.batch.set(switchKey(name), appendNumbers(nil, uint64(t.applied)))
 	if strings.HasPrefix(name, RevokedSubjectPrefix) {
@@ -140,10 +147,10 @@ func (d *catalogTxn) unpinWithdrawn(current media.TitleID) {
 }
 
 // movePin pins a new revision in place of those before it. It goes ahead of the pins that operators have set.
-func (d *catalogTxn) movePin(current media.TitleID) {
+func (d *catalogTxn) movePin(prefix string, current media.TitleID) {
 	for revision := 1; revision < current.Revision(); revision++ {
-		d.dropPin(WarmPrefix + string(current.At(revision)))
+		d.dropPin(prefix + string(current.At(revision)))
 	}
 	order := binary.BigEndian.AppendUint64(nil, uint64(d.applied))
-	d.pins = append(d.pins, Setting{Name: WarmPrefix + string(current), Value: order})
+	d.pins = append(d.pins, Setting{Name: prefix + string(current), Value: order})
 }

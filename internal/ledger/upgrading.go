@@ -70,6 +70,7 @@ func (c Command) isNew() bool {
 		slices.ContainsFunc(c.Adopt, func(a Adoption) bool { return a.Record.Facts.Pruned || a.Record.Facts.PrunedIn != member.Unnamed }) ||
 		c.Shares != nil || c.Authority != nil ||
 		c.hasFilesOfVersion10() ||
+		slices.ContainsFunc(c.Edits, func(e Edit) bool { return e.WarmPrepared }) ||
 		slices.ContainsFunc(c.Settings, func(s Setting) bool { return strings.HasPrefix(s.Name, WarmPreparedPrefix) }) ||
 		slices.ContainsFunc(c.Claims, func(claim Claim) bool { return claim.Key.Rendition.IsPrepared() }) ||
 		slices.ContainsFunc(c.Adopt, func(a Adoption) bool { return a.Key.Rendition.IsPrepared() }) ||

@@ -80,13 +80,11 @@ func (p *Pruner) checkSources(ctx context.Context, trials []trial) error {
 
 // checkUnwarmed keeps what an operator has asked for. Whoever asked only for prepared ladders needs no quick one.
 func (p *Pruner) checkUnwarmed(title *media.Title, isWhole bool) error {
-	state, stateErr := p.Ledger.TitleState(title.ID)
-	prepared, preparedErr := p.Ledger.Switched(ledger.WarmPreparedPrefix + string(title.ID))
-	cancelled, err := p.Ledger.Switched(ledger.WarmPrefix + string(title.ID)) // a cancel decides about both pins at once
-	if err := cmp.Or(stateErr, preparedErr, err); err != nil {
+	state, err := p.Ledger.TitleState(title.ID)
+	if err != nil {
 		return err
 	}
-	keepsPrepared := isWhole && prepared > cancelled
+	keepsPrepared := state.WarmPrepared && isWhole
 	if state.Warm || keepsPrepared {
 		return unsafef(`it was warmed: "wick warm %s --cancel" lets it go`, title.ID.Base())
 	}

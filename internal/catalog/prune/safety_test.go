@@ -15,7 +15,6 @@ import (
 	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/encode"
 	"github.com/wick-cluster/wick/internal/encode/recipe"
-	"github.com/wick-cluster/wick/internal/known"
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/media"
 	"github.com/wick-cluster/wick/internal/operate/api"
@@ -126,13 +125,12 @@ func TestATitleKeepsItsCopiesWhicheverTrackCannotBeMade(t *testing.T) {
 
 func TestATitleThatWasWarmedForItsPreparedLadderKeepsItsCopiesInANewRevision(t *testing.T) {
 	s := newShelf(t)
-	_, _ = s.commit(t.Context(), ledger.Command{Since: s.Applied(), Settings: []ledger.Setting{{Name: ledger.WarmPreparedPrefix + "film", Value: []byte{1}}}})
+	_, _ = s.commit(t.Context(), ledger.Command{Edits: []ledger.Edit{{ID: "film", WarmPrepared: true}}})
 	require.True(t, s.isPassedOver(encoder{body: "saved"}))
 	second := *s.film
 	second.ID = second.ID.At(2)
 	_, _ = s.commit(t.Context(), ledger.Command{Titles: []media.Title{second}})
-	kept := s.isPassedOver(encoder{body: "saved"})
-	known.Bug(t, "Should be true", func(t require.TestingT) { require.True(t, kept) })
+	require.True(t, s.isPassedOver(encoder{body: "saved"}))
 }
 
 func TestQuickRungsStayWhileNewViewersCannotHaveThePreparedLadder(t *testing.T) {

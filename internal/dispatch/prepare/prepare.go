@@ -7,6 +7,7 @@ package prepare
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/wick-cluster/wick/internal/codec"
 	"github.com/wick-cluster/wick/internal/encode/profile"
@@ -49,6 +50,18 @@ func FormsOf(s Settings, plan *media.Plan) media.Forms {
 	}
 	forms, _ := Forms(s, ProfileOf(plan))
 	return forms
+}
+
+// Tracks lists what new viewers of a revision get once it is prepared. Slow H.264 takes the place of the quick rungs.
+func Tracks(s Settings, plan *media.Plan) []media.Track {
+	forms, tracks := FormsOf(s, plan), slices.Clone(plan.Tracks())
+	if forms.Has(media.SlowH264) {
+		tracks = tracks[len(plan.Rungs()):]
+	}
+	for _, form := range forms.List() {
+		tracks = append(tracks, plan.LadderIn(form)...)
+	}
+	return tracks
 }
 
 // TypicalBitrate is that of the quick rung which the median viewer takes, as the import measured it.

@@ -103,14 +103,7 @@ func (p *Planner) pinnedTracks(k *pin, plan *media.Plan) []media.Track {
 	if !k.Prepared {
 		return plan.Tracks()
 	}
-	forms, tracks := prepare.FormsOf(p.ledger, plan), slices.Clone(plan.Tracks())
-	if forms.Has(media.SlowH264) {
-		tracks = tracks[len(plan.Rungs()):]
-	}
-	for _, form := range forms.List() {
-		tracks = append(tracks, plan.LadderIn(form)...)
-	}
-	return tracks
+	return prepare.Tracks(p.ledger, plan)
 }
 
 func (k *pin) tracksIn(form media.Form) []*track {

@@ -33,7 +33,7 @@ func (h *changeHandler) pinPrepared(r *http.Request, ids api.IDs) (api.IDs, erro
 		}
 		when := binary.BigEndian.AppendUint64(nil, uint64(time.Now().UnixNano())+uint64(len(cmd.Settings)))
 		cmd.Settings = append(cmd.Settings, ledger.Setting{Name: ledger.WarmPreparedPrefix + string(title.ID), Value: when})
-		cmd.Edits = append(cmd.Edits, ledger.Edit{ID: title.ID.Base()}) // which fails if the title is deleted meanwhile
+		cmd.Edits = append(cmd.Edits, ledger.Edit{ID: title.ID.Base(), WarmPrepared: true})
 		return nil
 	})(r, ids)
 }

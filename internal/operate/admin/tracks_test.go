@@ -2,6 +2,7 @@ package admin
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"strings"
@@ -215,6 +216,31 @@ func TestAWarmTitlesNewRevisionIsPinnedUntilThatIsCancelled(t *testing.T) {
 	require.NoError(t, f.client.CancelWarm(t.Context(), []string{"film"}))
 	f.addSubtitles(t, "/library/fr.srt", "fr")
 	require.Empty(t, pins())
+}
+
+func TestAPinOfPreparedLaddersFollowsItsTitleUntilThatIsCancelledOrTakenDown(t *testing.T) {
+	film := []string{"film"}
+	for _, end := range []func(*api.Client) error{
+		func(c *api.Client) error { return c.CancelWarm(t.Context(), film) },
+		func(c *api.Client) error {
+			return errors.Join(c.Withdraw(t.Context(), film), c.Release(t.Context(), film))
+		},
+		func(c *api.Client) error { return c.Delete(t.Context(), film) },
+	} {
+		f := newFollower(t)
+		f.mustImport(t, oneFilm)
+		require.NoError(t, f.client.WarmPrepared(t.Context(), film))
+		f.addSubtitles(t, "/library/de.srt", "de")
+		pins := f.leader.SettingsUnder(ledger.WarmPrefix, ledger.WarmPreparedPrefix)
+		require.Len(t, pins, 1)
+		require.Equal(t, ledger.WarmPreparedPrefix+"film~2", pins[0].Name)
+
+		require.NoError(t, end(f.client))
+		state, err := f.leader.TitleState("film")
+		require.NoError(t, err)
+		require.False(t, state.WarmPrepared)
+		require.Empty(t, f.leader.Settings(ledger.WarmPreparedPrefix))
+	}
 }
 
 func TestARevisionOfAnOlderReleaseStaysWhileANewerUsesItsTracks(t *testing.T) {

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
+	"github.com/wick-cluster/wick/internal/dispatch/prepare"
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/media"
 	"github.com/wick-cluster/wick/internal/operate/api"
@@ -117,20 +118,16 @@ func (c *catalogChanges) next() ([]media.TitleID, error) {
 // changedPins lists the titles that have lost their pin, as one does once it is wholly saved.
 func (t *titles) changedPins() (unpinned []media.TitleID) {
 	for _, id := range t.pinned {
-		if !t.isPinned(id) {
+		if !t.ledger.IsPinned(id) {
 			unpinned = append(unpinned, id)
 		}
 	}
 	t.pinned = nil
-	for _, pin := range t.ledger.Settings(ledger.WarmPrefix) {
-		t.pinned = append(t.pinned, media.TitleID(strings.TrimPrefix(pin.Name, ledger.WarmPrefix)))
+	for _, pin := range t.ledger.SettingsUnder(ledger.WarmPrefix, ledger.WarmPreparedPrefix) {
+		_, id, _ := strings.Cut(pin.Name, "/")
+		t.pinned = append(t.pinned, media.TitleID(id))
 	}
 	return unpinned
-}
-
-func (t *titles) isPinned(id media.TitleID) bool {
-	_, pinned := t.ledger.Setting(ledger.WarmPrefix + string(id))
-	return pinned
 }
 
 // changedFaults lists the titles that have broken or been mended.
@@ -220,14 +217,15 @@ func (t *titles) read(id media.TitleID) (map[subject]fact, error) {
 
 	facts := map[subject]fact{}
 	data := api.EventData{ID: id, Revision: title.ID.Revision()}
-	if titleState.Warm && !t.isPinned(title.ID) {
-		saved, savedErr := t.isSaved(title)
-		pinnedAt, err := t.ledger.Switched(ledger.WarmPrefix + string(title.ID))
-		if err := errors.Join(savedErr, err); err != nil {
+	if wasWarmed := titleState.Warm || titleState.WarmPrepared; wasWarmed && !t.ledger.IsPinned(title.ID) {
+		saved, savedErr := t.isSaved(title, titleState)
+		pinnedAt, pinErr := t.ledger.Switched(ledger.WarmPrefix + string(title.ID))
+		preparedAt, err := t.ledger.Switched(ledger.WarmPreparedPrefix + string(title.ID))
+		if err := errors.Join(savedErr, pinErr, err); err != nil {
 			return nil, err
 		}
 		if saved && !title.Withdrawn {
-			facts[subject{Title: id, Warmth: true}] = newFact(warm, data, pinnedAt)
+			facts[subject{Title: id, Warmth: true}] = newFact(warm, data, max(pinnedAt, preparedAt))
 		}
 	}
 
@@ -245,8 +243,16 @@ func (t *titles) read(id media.TitleID) (map[subject]fact, error) {
 	return facts, nil
 }
 
-func (t *titles) isSaved(title *media.Title) (bool, error) {
-	for _, track := range title.Plan.Tracks() {
+// isSaved reports whether a revision has all that an operator has asked for.
+func (t *titles) isSaved(title *media.Title, asked ledger.TitleState) (bool, error) {
+	var tracks []media.Track
+	if asked.WarmPrepared {
+		tracks = prepare.Tracks(t.ledger, &title.Plan)
+	}
+	if asked.Warm {
+		tracks = append(tracks, title.Plan.Tracks()...)
+	}
+	for _, track := range tracks {
 		if track.Standby { // warming leaves those out
 			continue
 		}

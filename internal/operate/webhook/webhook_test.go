@@ -217,6 +217,22 @@ func TestATitleIsWarmOnceItsPinGoesWithEverySegmentSaved(t *testing.T) {
 	})
 }
 
+func TestATitleIsWarmOnceThePreparedLadderThatWasAskedForIsSaved(t *testing.T) {
+	simulate(t, func(_ *testing.T, w *world) {
+		plan := media.StandInPlan(4*time.Second, media.StandIn{Burn: 1, BytesScale: 1})
+		w.apply(ledger.Command{Titles: []media.Title{{ID: "a", Plan: plan}}})
+		pin := ledger.Switch(ledger.WarmPreparedPrefix+"a", true)
+		w.apply(ledger.Command{Edits: []ledger.Edit{{ID: "a", WarmPrepared: true}}, Settings: []ledger.Setting{pin}})
+		w.hears(time.Second, "a title.ready")
+		for _, rung := range plan.LadderIn(media.SlowH264) {
+			record := ledger.Record{Digest: media.Sum(nil), Size: 1, Epoch: 1, Holders: []member.ID{1, 2}}
+			w.apply(ledger.Command{Adopt: []ledger.Adoption{{Key: media.Key{Title: "a", Rendition: rung.Rendition}, Record: record}}})
+		}
+		w.set(pin.Name, nil)
+		w.hears(time.Second, "a title.warm")
+	})
+}
+
 func TestATitleIsWarmWithoutItsStandbyRungs(t *testing.T) {
 	simulate(t, func(_ *testing.T, w *world) {
 		plan := media.StandInPlan(4*time.Second, media.StandIn{Burn: 1, BytesScale: 1})

@@ -122,9 +122,5 @@ func (r *Renewer) isCurrent(name media.TitleID, segment *media.Key) bool {
 // isPinned reports whether an operator has asked to warm a track's title, and so may wait to hear that it is mended.
 func (r *Renewer) isPinned(name media.TitleID) bool {
 	revision, listed, _ := r.cfg.Ledger.RevisionWith(name) // a failed read counts as no
-	if !listed {
-		return false
-	}
-	_, pinned := r.cfg.Ledger.Setting(ledger.WarmPrefix + string(revision.ID))
-	return pinned
+	return listed && r.cfg.Ledger.IsPinned(revision.ID)
 }
