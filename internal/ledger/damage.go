@@ -18,7 +18,7 @@ var ErrDamaged = errors.New("the ledger's files are damaged")
 const damageMark = "DAMAGED"
 
 // Damaged is closed once a read has met damage. That read, and any other of the same place, fails.
-// It is also closed once the folder is sealed. Either way the ledger must be opened again.
+// It is also closed once the folder is sealed, or a snapshot has not fitted on the disk. The ledger must then be opened again.
 func (l *Ledger) Damaged() <-chan struct{} { return l.damaged }
 
 // isDamage tells bad files from a disk that is full or forbidden, and from a newer format.

@@ -56,6 +56,9 @@ type Ledger struct {
 	flushed   atomic.Uint64 // an index through which the store is known to be durable
 	snapshots sync.Map      // the *snapshotReader values that are still open
 	damaged   <-chan struct{}
+	alarm     *damageAlarm // nil if the ledger has no disk
+
+	memoryLimit uint64 // see maxInMemory
 
 	overlay  *overlay        // nil unless the ledger is InMemory
 	openedAt member.LogIndex // all that is durable, if it is
@@ -109,14 +112,19 @@ func load(fs vfs.FS, dir string, log *slog.Logger) (*Ledger, error) {
 		return nil, ErrDamaged
 	}
 	var memory *overlay
-	if !hasRoom(fs, dir, roomToOpen) {
+	wanted, marks := wantedRoom(fs, dir)
+	if !hasRoom(fs, dir, roomToOpen) || !reportsBytes(fs, dir, wanted) {
 		log.Error("the disk is full; keeping the ledger's changes in memory until it has room")
 		var err error
 		memory, err = newOverlay(fs, dir)
 		if err != nil {
-			return nil, err
+			return nil, markUnreadable(err)
 		}
+		memory.wanted.Store(wanted)
 		fs = memory
+	}
+	for _, mark := range marks {
+		_ = fs.Remove(mark) // one that stays only sends the ledger to memory sooner
 	}
 	db, err := openPebble(fs, dir, log, alarm)
 	if err != nil {
@@ -128,7 +136,7 @@ func load(fs vfs.FS, dir string, log *slog.Logger) (*Ledger, error) {
 		return nil, err
 	}
 	l := newLedger(db, s, staggered(dir, recentRecords))
-	l.damaged, l.overlay, l.openedAt = alarm.raised, memory, s.applied
+	l.alarm, l.damaged, l.overlay, l.openedAt = alarm, alarm.raised, memory, s.applied
 	return l, nil
 }
 
@@ -136,7 +144,7 @@ func load(fs vfs.FS, dir string, log *slog.Logger) (*Ledger, error) {
 func OpenMemory() *Ledger { return newLedger(&memoryStore{tree: newTree()}, newState(), 8) }
 
 func newLedger(db store, s *state, recentLimit int) *Ledger {
-	l := &Ledger{db: db, titles: newTitleCache(), recent: recent{records: map[media.Key]Record{}, limit: recentLimit}}
+	l := &Ledger{db: db, memoryLimit: maxInMemory, titles: newTitleCache(), recent: recent{records: map[media.Key]Record{}, limit: recentLimit}}
 	l.reset(s)
 	return l
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"strings"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
@@ -86,6 +87,7 @@ type overlay struct {
 	disk   vfs.FS
 	dir    string
 	tables map[string]bool
+	wanted atomic.Uint64 // the room for a snapshot that the disk lacks
 }
 
 func newOverlay(disk vfs.FS, dir string) (*overlay, error) {
@@ -143,5 +145,11 @@ func (l *Ledger) InMemory() bool { return l.overlay != nil }
 
 // MayReturnToDisk reports whether a ledger that is InMemory would no longer be, if it were opened again.
 func (l *Ledger) MayReturnToDisk() bool {
-	return l.InMemory() && hasRoom(l.overlay.disk, l.overlay.dir, roomToReturn)
+	o := l.overlay
+	if o == nil {
+		return false
+	}
+	wanted := o.wanted.Load()
+	fitsSnapshot := wanted == 0 || reportsBytes(o.disk, o.dir, wanted+roomToReturn.bytes)
+	return fitsSnapshot && hasRoom(o.disk, o.dir, roomToReturn)
 }

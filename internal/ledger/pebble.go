@@ -46,8 +46,12 @@ type pebbleStore struct {
 func openPebble(fs vfs.FS, dir string, log *slog.Logger, alarm *damageAlarm) (*pebbleStore, error) {
 	seal := newSeal(log, alarm.raiseUnmarked)
 	complain := rate.Sometimes{Interval: 10 * time.Second}
+	rotted := func(err error) {
+		complain.Do(func() { log.Error("the ledger has rotted", "error", err) })
+		alarm.raise()
+	}
 	options := &pebble.Options{
-		FS:                    seal.over(fs),
+		FS:                    seal.over(watchedFS{fs, rotted}),
 		Logger:                pebbleLog{log, seal},
 		FormatMajorVersion:    pebble.FormatFlushableIngestExcises, // the last with row blocks, which compact faster
 		DisableWAL:            true,
@@ -63,10 +67,7 @@ func openPebble(fs vfs.FS, dir string, log *slog.Logger, alarm *damageAlarm) (*p
 				seal.stopIfAbandoned()
 				time.Sleep(retryPause) // Pebble retries at once, which on a full disk would burn a core
 			},
-			DataCorruption: func(info pebble.DataCorruptionInfo) {
-				complain.Do(func() { log.Error("the ledger has rotted", "file", info.Path, "error", info.Details) })
-				alarm.raise()
-			},
+			DataCorruption: func(info pebble.DataCorruptionInfo) { rotted(fmt.Errorf("%s: %w", info.Path, info.Details)) },
 		},
 	}
 	// The bulk of the ledger is digests, which don't compress.

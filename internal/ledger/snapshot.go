@@ -9,6 +9,7 @@ import (
 	"hash/crc32"
 	"io"
 	"sync"
+	"syscall"
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/media"
@@ -134,7 +135,7 @@ func (r *snapshotReader) Close() error {
 	return r.release()
 }
 
-// Restore replaces the ledger with a snapshot, atomically and durably, and returns its index.
+// Restore replaces the ledger with a snapshot, atomically, and returns its index. That is durable unless it is InMemory.
 // Readers see the old content until then. A damaged or short snapshot changes nothing.
 // Restore reads no further than the snapshot's end.
 func (l *Ledger) Restore(r io.Reader) (member.LogIndex, error) { return l.restore(r, true) }
@@ -173,20 +174,27 @@ func (l *Ledger) ScanSnapshot(r io.Reader, visit func(media.Key, Record) bool) e
 func (l *Ledger) restore(r io.Reader, withRecords bool) (member.LogIndex, error) {
 	l.writing.Lock()
 	defer l.writing.Unlock()
-	s := newState()
+	s, in := newState(), intake{limit: l.memoryLimit}
 	err := l.db.replace(func(put func(key, value []byte) error) error {
-		return readSnapshot(r, func(key, value []byte) error {
+		err := readSnapshot(r, func(key, value []byte) error {
 			if key[0] == spaceRecord && !withRecords {
 				return nil
 			}
 			if err := s.absorb(key, value); err != nil {
 				return err
 			}
-			return put(key, value)
+			return in.put(put, key, value)
 		})
+		return cmp.Or(err, in.full)
 	})
+	if errors.Is(err, syscall.ENOSPC) {
+		err = l.noteOutgrown(in, err)
+	}
 	if err != nil {
 		return 0, fmt.Errorf("restore ledger: %w", err)
+	}
+	if l.InMemory() {
+		l.overlay.wanted.Store(roomFor(in.bytes))
 	}
 	l.reset(s)
 	l.announce(Change{Index: s.applied, Boots: true, Settings: true, Catalog: true, Deleted: true, Restored: true})

@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync/atomic"
+	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -197,5 +198,58 @@ func TestRotInTheLastRecordAndItsShadowIsNoTornWrite(t *testing.T) {
 		require.NoError(t, file.Close())
 		_, intact := opened(t, cut)
 		require.False(t, intact, "entry %d is lost unnoticed", index)
+	}
+}
+
+// badBlock is a disk on which one block of a file can't be read, until another file takes that one's name.
+type badBlock struct {
+	vfs.FS
+	path string
+	at   int64
+}
+
+func (d *badBlock) Rename(from, to string) error {
+	if to == d.path {
+		d.path = ""
+	}
+	return d.FS.Rename(from, to)
+}
+
+func (d *badBlock) Open(path string, options ...vfs.OpenOption) (vfs.File, error) {
+	file, err := d.FS.Open(path, options...)
+	if err == nil && path == d.path {
+		file = badFile{file, d.at}
+	}
+	return file, err
+}
+
+type badFile struct {
+	vfs.File
+	at int64
+}
+
+func (f badFile) ReadAt(p []byte, at int64) (int, error) {
+	if at < f.at+block && f.at < at+int64(len(p)) {
+		return 0, syscall.EIO
+	}
+	return f.File.ReadAt(p, at)
+}
+
+func TestABlockThatCannotBeReadIsRot(t *testing.T) {
+	const entries, name = 60, "000000000001.log"
+	dir := t.TempDir()
+	l, err := Open(vfs.Default, dir, 256<<10)
+	require.NoError(t, err)
+	for index := range uint64(entries) {
+		_, last := l.Bounds()
+		require.NoError(t, l.Write(Batch{State: State{Term: 1, Intact: true}, Prev: last, Entries: []Entry{{Index: index + 1, Term: 1, Data: make([]byte, 300)}}}))
+	}
+	require.NoError(t, l.Close())
+	files := readFiles(t, dir)
+	end := recordsEnd(t, name, files[name])
+	for at := 0; at < len(files[name]); at += block {
+		last, intact := opened(t, &badBlock{folderOf(t, files, nil), "/" + name, int64(at)})
+		require.Equal(t, last == entries, intact, "block at %d: the log ends at entry %d", at, last)
+		require.True(t, intact || at < end, "block at %d holds no record", at)
 	}
 }

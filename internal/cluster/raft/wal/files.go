@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -101,6 +102,9 @@ func (l *Log) load() error {
 // loadSegment adds a segment to the log, unless it holds no good record.
 func (l *Log) loadSegment(number uint64) (rotten bool, err error) {
 	data, err := l.readSegment(number, -1)
+	if errors.Is(err, syscall.EIO) {
+		data, err = l.salvage(number)
+	}
 	if err != nil {
 		return false, err
 	}
