@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"os"
@@ -10,6 +11,7 @@ import (
 	"github.com/wick-cluster/wick/internal/operate/admin/roster"
 	"github.com/wick-cluster/wick/internal/serve/origin"
 	"github.com/wick-cluster/wick/internal/sleep"
+	"github.com/wick-cluster/wick/internal/storage/room"
 )
 
 const (
@@ -69,13 +71,31 @@ func (n *node) handOver(server *origin.Server) {
 	defer cancel()
 	server.AwaitChanges(changes)
 
-	dir := n.Dir
-	if n.spare() == 0 {
-		dir = os.TempDir()
-	}
-	left := server.HandOver(dir, n.closePort)
+	rests := n.roomForRests()
+	left := server.HandOver(rests, n.closePort)
 	n.Log.Info("handing over", "connections", len(left))
-	n.Successor.Inherit(left, dir)
+	n.Successor.Inherit(left, rests.Dir)
+}
+
+// roomForRests prefers the node's folder to the system's temporary one, unless it is short of room.
+func (n *node) roomForRests() origin.RestRoom {
+	rests := origin.RestRoom{Dir: n.Dir, Memory: cmp.Or(n.Limits.ReplyBytes, origin.DefaultReplyBytes)}
+	if n.spare() > 0 { // or the disk may hang
+		rests.Disk = n.roomIn(n.Dir)
+	}
+	if rests.Disk > rests.Memory {
+		return rests
+	}
+	if temporary := n.roomIn(os.TempDir()); temporary >= rests.Disk {
+		rests.Dir, rests.Disk = os.TempDir(), temporary
+	}
+	return rests
+}
+
+// roomIn is half of what copies could take of a folder's disk, since they go on coming meanwhile.
+func (n *node) roomIn(dir string) int64 {
+	usage, _ := n.Disk.GetDiskUsage(dir) // then it has none
+	return int64(room.Disk{Free: usage.AvailBytes, Total: usage.TotalBytes}.Room() / 2)
 }
 
 // drain ends the replies that are under way.

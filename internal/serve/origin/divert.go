@@ -18,8 +18,9 @@ import (
 
 // estate collects the connections that a process leaves.
 type handover struct {
-	dir   string
-	turns turns
+	dir          string
+	disk, memory byteBudget
+	turns        turns
 
 	mu      sync.Mutex
 	left    []Unfinished
@@ -60,6 +61,7 @@ type handoverState struct {
 	diverted atomic.Bool // needs no lock, which a disk that hangs may hold
 	handover *handover
 	left     Unfinished
+	rest     rest // left has its file
 	broken   bool // left lacks something
 }
 
@@ -182,19 +184,14 @@ func (c *handoverState) keep(unsent []byte, failure error) error {
 	return err
 }
 
-func (c *handoverState) appendToRest(p []byte) (err error) {
+func (c *handoverState) appendToRest(p []byte) error {
 	if c.left.Requests != nil {
 		return errors.New("this reply would overtake those that were left to the next process")
 	}
-	if c.left.Rest == nil {
-		c.left.Rest, err = createUnnamed(c.handover.dir)
-		if err != nil {
-			return err
-		}
-	}
 	defer c.handover.turns.take()()
 	c.left.RestSum = crc32.Update(c.left.RestSum, castagnoli, p)
-	_, err = c.left.Rest.Write(p)
+	err := c.handover.write(&c.rest, p)
+	c.left.Rest = c.rest.file
 	return err
 }
 
@@ -229,7 +226,7 @@ func (c *conn) Close() error {
 	}
 	c.keepRequest()
 	left := c.left
-	c.left = Unfinished{}
+	c.left, c.rest = Unfinished{}, rest{}
 	left.Requests = append(left.Requests, c.unread...)
 	awaitsAnswer := left.Requests != nil || !c.busy
 	left.StaysOpen = awaitsAnswer && !c.midway

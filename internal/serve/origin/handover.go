@@ -62,11 +62,13 @@ func (u Unfinished) Close() {
 }
 
 // HandOver ends the server's work, and gives the connections that were open. It waits for no client. The files with the
-// rests of replies are in dir, and have no names. closePort must close the server's listener.
+// rests of replies have no names. closePort must close the server's listener.
 //
 // Nearly all the bytes to be written are slow replies'. Those go first, while new viewers are still served.
-func (s *Server) HandOver(dir string, closePort func()) []Unfinished {
-	to := &handover{dir: dir, turns: s.restTurns}
+func (s *Server) HandOver(room RestRoom, closePort func()) []Unfinished {
+	to := &handover{dir: room.Dir, turns: s.restTurns}
+	to.disk.left.Store(room.Disk)
+	to.memory.left.Store(room.Memory)
 	slow := s.divert(to, (*conn).hasSlowReply)
 	isClosed := func(c net.Conn) bool {
 		s.mu.Lock()

@@ -3,6 +3,7 @@ package origin
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"crypto/tls"
 	"errors"
 	"hash/crc32"
@@ -38,7 +39,8 @@ type port struct {
 	client   *http.Client
 	listener net.Listener
 	server   *Server
-	onClose  func() // is called as the port closes, if it is set
+	room     RestRoom // if it is set
+	onClose  func()   // is called as the port closes, if it is set
 }
 
 // onEachPort tries plain HTTP without a certificate and with one, and then HTTPS.
@@ -68,7 +70,7 @@ func onEachPort(t *testing.T, test func(*testing.T, *port)) {
 // restart puts a new server in the place of the last, if there was one. It gives the connections that passed between them.
 func (p *port) restart(handler http.Handler) (left []Unfinished) {
 	if p.server != nil {
-		left = p.server.HandOver(p.t.TempDir(), func() {
+		left = p.server.HandOver(cmp.Or(p.room, RestRoom{Dir: p.t.TempDir(), Disk: 1 << 30}), func() {
 			if p.onClose != nil {
 				p.onClose()
 			}

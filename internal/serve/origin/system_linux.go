@@ -49,6 +49,15 @@ func createUnnamed(dir string) (*os.File, error) {
 	return createAndUnlink(dir)
 }
 
+// createInMemory gives a file that needs no disk, and can pass to the next program.
+func createInMemory() (*os.File, error) {
+	fd, err := unix.MemfdCreate("rest", unix.MFD_CLOEXEC)
+	if err != nil {
+		return nil, err
+	}
+	return os.NewFile(uintptr(fd), "rest"), nil
+}
+
 const sendsDirectly = true
 
 // sendParcel sends the held header, and then a parcel from start on. It counts only the parcel's

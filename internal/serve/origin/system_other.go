@@ -18,6 +18,8 @@ func sinceLastData(*net.TCPConn) time.Duration { return 0 }
 
 func createUnnamed(dir string) (*os.File, error) { return createAndUnlink(dir) }
 
+func createInMemory() (*os.File, error) { return createAndUnlink(os.TempDir()) }
+
 const sendsDirectly = false
 
 func (*conn) sendParcel(*parcel, int64) (int64, error) { return 0, errors.ErrUnsupported }

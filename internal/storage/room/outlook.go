@@ -48,6 +48,8 @@ type Outlook struct {
 	// Burst says that Lasts rests on only some minutes of that pace.
 	Burst bool `cbor:"40,keyasint,omitempty"`
 
+	// Voteless has the nodes whose logs take no entries.
+	Voteless member.Set `cbor:"42,keyasint,omitempty"`
 	// Growth is the room for changes of the catalogue.
 	Growth Growth `cbor:"41,keyasint,omitzero"`
 
@@ -87,6 +89,9 @@ func Assess(nodes []Node) Outlook {
 		}
 		if n.Stalled {
 			o.Stalled.Add(n.ID)
+		}
+		if n.Voteless {
+			o.Voteless.Add(n.ID)
 		}
 		if n.Recording && !n.Stalled {
 			o.Refusal = n.ID.String() + " is recording copies that outlived their ledger"
@@ -203,14 +208,14 @@ func survivesLargestLoss(nodes []Node, volumes []*volume) bool {
 func (o *Outlook) level(volumes []*volume) {
 	var mean uint64
 	for _, v := range volumes {
-		mean += v.room() / uint64(len(volumes))
+		mean += v.Room() / uint64(len(volumes))
 	}
 	for _, v := range volumes {
 		for _, n := range v.nodes {
 			switch {
-			case v.spare() == 0 && v.room() < mean/2:
+			case v.spare() == 0 && v.Room() < mean/2:
 				o.Short.Add(n.ID)
-			case v.spare() > 0 && v.room() >= mean && n.Fault == "":
+			case v.spare() > 0 && v.Room() >= mean && n.Fault == "":
 				o.Roomy.Add(n.ID)
 			}
 		}
@@ -228,7 +233,7 @@ func (o *Outlook) forecast(volumes []*volume) {
 		trend = trend || slices.ContainsFunc(v.nodes, func(n Node) bool { return n.Growth > 0 && !n.Burst })
 		for _, n := range v.nodes {
 			if n.Fault == "" {
-				o.Bytes += v.room()
+				o.Bytes += v.Room()
 				break
 			}
 		}

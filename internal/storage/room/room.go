@@ -33,6 +33,8 @@ type Disk struct {
 	// InOneZone is the node's share of the segments that have both copies in one zone, if the zones are CountedIn.
 	InOneZone uint64        `cbor:"14,keyasint,omitempty"`
 	CountedIn member.Layout `cbor:"15,keyasint,omitempty"`
+	// Voteless says that the node's log takes no entries, so that it does not count toward a majority.
+	Voteless bool `cbor:"17,keyasint,omitempty"`
 	// Ledger is the same file system, unless the copies have one of their own.
 	Ledger Space `cbor:"16,keyasint,omitzero"`
 }
@@ -60,7 +62,7 @@ func (d Disk) takesViewers() bool {
 	if d.Fault != "" {
 		return false
 	}
-	return d.Total == 0 || d.room() >= min(d.PlaybackShare()/2, d.Growth*hour)
+	return d.Total == 0 || d.Room() >= min(d.PlaybackShare()/2, d.Growth*hour)
 }
 
 // TakesRepair reports whether the disk has room beyond playback's.
@@ -98,8 +100,8 @@ func (d Disk) Excess(sharers int) uint64 {
 	return excess
 }
 
-// room is what copies may still take.
-func (d Disk) room() uint64 { return above(d.Free, d.reserve()) }
+// Room is what copies may still take.
+func (d Disk) Room() uint64 { return above(d.Free, d.reserve()) }
 
 // spare is the room beyond twice playback's share. A disk with none counts as running out.
 func (d Disk) spare() uint64 { return above(d.Free, 2*d.PlaybackShare()) }
