@@ -1555,6 +1555,8 @@ components:
         fault: {type: string, description: Why it gets no work.}
         notice: {type: string, description: Why it lacks an encoder.}
         disk_tight: {type: boolean, description: Too full for prewarm.}
+        no_repair: {type: boolean, description: Its disk takes no copies from a repair or a drain.}
+        voteless: {type: boolean, description: 'Its log takes no writes, so it is not counted in nodes_up.'}
         stored_bytes: {type: integer, format: int64, description: 'Of its copies, spare ones too.'}
     OthersRequest:
       type: object
@@ -1915,6 +1917,7 @@ components:
         coordinator: {type: string, description: Empty while there is none.}
         epoch: {type: integer, format: int64}
         nodes_up: {type: integer}
+        voteless: {type: integer, description: 'Members that answer, but whose logs take no writes. They are not counted in nodes_up.'}
         nodes: {type: integer}
         workers: {type: integer, description: 'That are up, and no members.'}
         leases: {type: integer}

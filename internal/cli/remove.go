@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/wick-cluster/wick/internal/operate/api"
+	"github.com/wick-cluster/wick/internal/operate/attention"
 	"github.com/wick-cluster/wick/internal/sleep"
 )
 
@@ -18,6 +19,8 @@ const (
 	removeRounds = 3
 	// sweepPatience is how long a removal waits for drained nodes to delete any more of their spare copies.
 	sweepPatience = 30 * time.Second
+	// roomPatience is how long a drain may stand still for want of room, which an eviction or a deletion may be making.
+	roomPatience = 30 * time.Second
 )
 
 func drainCommand() *cobra.Command {
@@ -167,7 +170,7 @@ func drain(cmd *cobra.Command, client *api.Client, ids []string) error {
 	}
 	bar := newProgress(cmd.ErrOrStderr(), "copies moved")
 	defer bar.end()
-	for most := 0; ; {
+	for most, left, moved := 0, 0, time.Now(); ; {
 		cluster, err := stillDraining(ctx, client, ids)
 		if err != nil {
 			return err
@@ -186,6 +189,12 @@ func drain(cmd *cobra.Command, client *api.Client, ids []string) error {
 		}
 		if copies > 0 {
 			bar.show(most-copies, most)
+		}
+		switch trouble := attention.DrainTrouble(cluster); {
+		case copies != left || copies == 0 || trouble == "":
+			left, moved = copies, time.Now()
+		case time.Since(moved) > roomPatience:
+			return fmt.Errorf("%s (the drain goes on)", trouble)
 		}
 		if !sleep.For(ctx, pollEvery) {
 			return fmt.Errorf("%w (the drain goes on)", context.Cause(ctx))

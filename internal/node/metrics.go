@@ -27,7 +27,10 @@ func (n *node) registerMetrics() (staleEpoch prometheus.Counter) {
 		func() int { return oneIf(n.demand.View().Coordinator != member.None) })
 	gauge("wick_is_coordinator", "1 on the coordinator.", func() int { return oneIf(n.demand.View().Coordinator == n.Self) })
 	gauge("wick_cluster_nodes", "Members of the cluster.", func() int { return len(n.consensus.Members()) })
-	gauge("wick_cluster_nodes_up", "Members that the coordinator hears from.", func() int { return n.demand.View().Up.Len() })
+	gauge("wick_cluster_nodes_up", "Members that the coordinator hears from, and whose logs take writes.", func() int {
+		view := n.demand.View()
+		return max(0, view.Up.Len()-view.Room.Voteless.Len())
+	})
 	gauge("wick_cluster_workers", "Workers that the coordinator hears from, and that are no members.", func() int { return n.demand.Fleet().Workers })
 	gauge("wick_cluster_slots", "Slots in service, of members and workers.", func() int { return n.demand.Fleet().Slots })
 	gauge("wick_cluster_worker_slots", "The workers' part of wick_cluster_slots.", func() int { return n.demand.Fleet().WorkerSlots })

@@ -64,6 +64,7 @@ func (n *node) unavailable() string {
 // heartbeat describes the node as a holder of copies.
 func (n *node) heartbeat() wire.Holder {
 	described := n.copies.Disk()
+	described.Voteless = n.consensus.Voteless()
 	described.InOneZone, described.CountedIn = n.repairer.InOneZone()
 	return wire.Holder{Disk: described, UnderReplicated: n.repairer.UnderReplicated(), Unfit: n.unavailable() != ""}
 }

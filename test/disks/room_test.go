@@ -3,9 +3,11 @@
 package disks_test
 
 import (
+	"cmp"
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -56,6 +58,9 @@ func TestANodeThatCaughtUpOnAFullDiskKeepsItsPlaceInTheMajority(t *testing.T) {
 	free := disk.Fill(0)
 	full.Start()
 	rig.Await(t, "it is ready on its full disk", full.Ready)
+	rig.Await(t, "it does not count as up", func() bool {
+		return other.Metric("wick_cluster_nodes_up") == 2 && strings.Contains(c.Wick("status"), "don't count as up: n3")
+	})
 	c.Wick("catalog", "withdraw", "t00001")
 
 	rig.Kill(lost, other, full)
@@ -90,4 +95,21 @@ func TestAnImportThatWouldFillTheDisksIsRefusedAndADeletionIsNot(t *testing.T) {
 	free()
 	awaitRoom(true)
 	c.Wick("catalog", "import", large)
+}
+
+func TestARemovalThatTheDisksHaveNoRoomForSaysSo(t *testing.T) {
+	rig.Parallel(t)
+	c := rig.Up(t, rig.Options{Nodes: 3})
+	disk := c.ShareDisk("512M")
+	c.Save(12)
+	leaver := slices.MaxFunc(c.Nodes, func(a, b *rig.Node) int { return cmp.Compare(a.Sees(a).Copies, b.Sees(b).Copies) })
+	free := disk.Fill(40 << 20) // within the room that is kept for playback
+	for _, n := range c.Nodes {
+		rig.Await(t, n.ID+" takes no repair", func() bool { return leaver.Sees(n).NoRepair })
+	}
+	require.Contains(t, c.Refuses("remove", leaver.ID), "there is no room on")
+	require.Contains(t, c.Wick("status"), "A drain waits")
+
+	free()
+	c.Wick("remove", leaver.ID)
 }

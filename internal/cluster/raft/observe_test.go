@@ -70,6 +70,20 @@ func TestAnObserverFollowsANewLeaderAndNewMembers(t *testing.T) {
 	})
 }
 
+func TestANodeWhoseLogIsFullSaysThatItHasNoVote(t *testing.T) {
+	simulateRunning(t, 1, 3, func(s *sim) {
+		full := s.node(without(s.all(), s.commit(1))[0])
+		full.diskFull.Store(true)
+		s.commit(1)
+		time.Sleep(2 * unwritableAfter)
+		for _, id := range s.all() {
+			require.Equal(s.t, id == full.self, s.node(id).Voteless())
+		}
+		s.heal()
+		s.eventually(time.Second, "its vote", func() bool { return !full.Voteless() })
+	})
+}
+
 func TestALogOutlivesItsStateMachine(t *testing.T) {
 	forSeeds(t, func(t *testing.T, seed uint64) {
 		simulateRunning(t, seed, 3, func(s *sim) {

@@ -59,6 +59,12 @@ func (n *Node) writeAndWait(b *wal.Batch) error {
 	return n.await(done)
 }
 
+// unwritableAfter is far beyond a disk that is merely slow.
+const unwritableAfter = 5 * time.Second
+
+// Voteless reports whether the node is of no use to a majority, since its disk takes no entries.
+func (n *Node) Voteless() bool { return n.Observing() || n.writes.busyFor() > unwritableAfter }
+
 // storeState makes the replica's commit index and membership durable. Any goroutine may call it.
 func (n *Node) storeState(ctx context.Context) error {
 	done := make(chan error, 1)

@@ -76,7 +76,7 @@ func (m *machine) serves(ctx context.Context, node Node, running int) (token str
 	client := m.cluster.Client(node.URL, token)
 	defer client.HTTP.CloseIdleConnections()
 	status, err := client.Status(ctx)
-	if err == nil && status.NodesUp < running {
+	if err == nil && status.NodesUp+status.Voteless < running {
 		err = fmt.Errorf("it sees %d of %d nodes up", status.NodesUp, status.Nodes)
 	}
 	return token, err

@@ -57,7 +57,11 @@ func (h *statusHandler) statusFrom(view wire.View) api.Status {
 		status.Coordinator = leader.String()
 	}
 	for _, m := range members {
-		if view.Up.Has(m.ID) {
+		switch {
+		case !view.Up.Has(m.ID):
+		case view.Room.Voteless.Has(m.ID):
+			status.Voteless++
+		default:
 			status.NodesUp++
 		}
 	}
@@ -209,6 +213,7 @@ func (h *statusHandler) nodes(overview wire.Overview) []api.Node {
 			Up:     overview.View.Up.Has(m.ID), Slots: state.Slots, Busy: byClass(state.Running), Leases: state.Leases,
 			Cost: state.Cost, Copies: h.Ledger.Held(m.ID), Draining: draining, Reads: int(h.Ledger.Reads(m.ID)),
 			Fault: state.Fault, Notice: state.Notice, DiskTight: state.Tight, Stored: state.Stored, Unrecorded: h.Ledger.Bequeaths(m.ID),
+			Voteless: overview.View.Room.Voteless.Has(m.ID), NoRepair: overview.View.Room.NoRepair.Has(m.ID),
 			Joining: slices.Contains(joining, m.ID), Join: h.Ledger.Machine(m.ID).Join,
 		})
 	}

@@ -13,6 +13,7 @@ type Status struct {
 	Coordinator     string `json:"coordinator"` // empty while there is none
 	Epoch           uint64 `json:"epoch"`
 	NodesUp         int    `json:"nodes_up"`
+	Voteless        int    `json:"voteless,omitempty"` // members that answer, but don't count as up
 	Nodes           int    `json:"nodes"`
 	Workers         int    `json:"workers"` // that are up, and no members
 	Leases          int    `json:"leases"`
@@ -187,6 +188,10 @@ type Node struct {
 	Reads    int     `json:"reads_version"`
 	Draining bool    `json:"draining,omitempty"`
 	Joining  bool    `json:"joining,omitempty"` // has no vote until it has caught up
+	// Voteless says that its log takes no writes. It answers, but is not counted among the nodes that are up.
+	Voteless bool `json:"voteless,omitempty"`
+	// NoRepair says that its disk takes no copies from a repair or a drain.
+	NoRepair bool `json:"no_repair,omitempty"`
 	// Unrecorded says that a drain would also move copies of revisions that a recovery lost, which are not counted.
 	Unrecorded bool    `json:"unrecorded,omitempty"`
 	Leases     int     `json:"leases"`

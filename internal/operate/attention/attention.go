@@ -62,6 +62,9 @@ func List(c api.Cluster, all bool) []string {
 	for _, alike := range GroupBy(c.Nodes, troubleOf) {
 		note(troubleOf(alike[0]) != "" && c.Partial == "", "%s: %s", Names(ids(alike, func(api.Node) bool { return true }), all), troubleOf(alike[0]))
 	}
+	voteless := ids(c.Nodes, func(n api.Node) bool { return n.Up && n.Voteless })
+	note(len(voteless) > 0, "These nodes can't write their logs, so they have no vote and don't count as up: %s. Free or replace their disks.", Names(voteless, all))
+	note(DrainTrouble(c) != "", "A drain waits: %s.", DrainTrouble(c))
 	for _, line := range workersOutOfService(c.Fleet, all) {
 		note(true, "%s", line)
 	}
@@ -113,6 +116,19 @@ func List(c api.Cluster, all bool) []string {
 		note(true, "%s in the last minute%s went wrong. The cause at that time: %s.", Count(s.Count, "viewer request"), of, s.Cause)
 	}
 	return problems
+}
+
+// DrainTrouble says why the disks may keep a drain from ending, or is empty. A copy needs a node that has room and
+// lacks the segment, so two with room are enough for all.
+func DrainTrouble(c api.Cluster) string {
+	waiting := ids(c.Nodes, func(n api.Node) bool { return n.Draining && n.Copies > 0 })
+	takers := ids(c.Nodes, func(n api.Node) bool { return n.Up && !n.Draining && !n.NoRepair })
+	full := ids(c.Nodes, func(n api.Node) bool { return n.Up && !n.Draining && n.NoRepair })
+	if len(waiting) == 0 || len(full) == 0 || len(takers) >= 2 || c.Partial != "" {
+		return ""
+	}
+	return fmt.Sprintf(`there is no room on %s for the copies of %s. Make some with "wick join" or "wick catalog delete", or run "wick drain --cancel"`,
+		Names(full, false), Names(waiting, false))
 }
 
 func serviceWithoutCoordinator(c api.Cluster) string {

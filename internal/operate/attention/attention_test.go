@@ -82,3 +82,13 @@ func TestTheEmptyFoldersOfJoiningNodesCallForNoRecovery(t *testing.T) {
 	c.Partial, c.Empty, c.Unreached = "no answer", []string{"n2", "n4", "n5"}, []string{"n3"}
 	require.Contains(t, List(c, false), `These nodes have empty folders, and no vote until they catch up: n2. Start n3, which may have later changes, or run "wick recover".`)
 }
+
+func TestADrainIsSaidToWaitUnlessTwoOtherNodesHaveRoom(t *testing.T) {
+	node := func(id string, full bool) api.Node {
+		return api.Node{Member: api.Member{ID: id}, Up: true, NoRepair: full, Copies: 10, Draining: id == "n3"}
+	}
+	c := api.Cluster{Coordinator: "n1", Nodes: []api.Node{node("n1", true), node("n2", false), node("n3", true)}}
+	require.Contains(t, strings.Join(List(c, false), "\n"), "A drain waits: there is no room on n1 for the copies of n3.")
+	c.Nodes = append(c.Nodes, node("n4", false))
+	require.Empty(t, DrainTrouble(c))
+}
