@@ -1549,14 +1549,14 @@ components:
         reads_version: {type: integer}
         draining: {type: boolean}
         joining: {type: boolean, description: Has no vote until it has caught up.}
+        voteless: {type: boolean, description: 'Says that its log takes no writes. It answers, but is not counted among the nodes that are up.'}
+        no_repair: {type: boolean, description: Says that its disk takes no copies from a repair or a drain.}
         unrecorded: {type: boolean, description: 'Says that a drain would also move copies of revisions that a recovery lost, which are not counted.'}
         leases: {type: integer}
         cost: {type: number, description: 'Time that its encodes take, over their list price.'}
         fault: {type: string, description: Why it gets no work.}
         notice: {type: string, description: Why it lacks an encoder.}
         disk_tight: {type: boolean, description: Too full for prewarm.}
-        no_repair: {type: boolean, description: Its disk takes no copies from a repair or a drain.}
-        voteless: {type: boolean, description: 'Its log takes no writes, so it is not counted in nodes_up.'}
         stored_bytes: {type: integer, format: int64, description: 'Of its copies, spare ones too.'}
     OthersRequest:
       type: object
@@ -1917,7 +1917,7 @@ components:
         coordinator: {type: string, description: Empty while there is none.}
         epoch: {type: integer, format: int64}
         nodes_up: {type: integer}
-        voteless: {type: integer, description: 'Members that answer, but whose logs take no writes. They are not counted in nodes_up.'}
+        voteless: {type: integer, description: 'Members that answer, but don''t count as up.'}
         nodes: {type: integer}
         workers: {type: integer, description: 'That are up, and no members.'}
         leases: {type: integer}
