@@ -65,7 +65,7 @@ func TestOldDisks(t *testing.T) {
 	coordinator.Kill()
 	c.Coordinator(c.Except(coordinator)...)
 	startAll(c, []*rig.Node{coordinator})
-	saved := c.Fill(30)
+	saved := c.Save(30)
 
 	rig.Kill(victims...)
 	for _, restore := range restores {
@@ -85,7 +85,7 @@ func TestWholeClusterReturnsWithAnOldAndAnEmptyDisk(t *testing.T) {
 	audience := c.Watch()
 	victims := largestMinority(c)
 	restore := victims[0].Backup()
-	saved := c.Fill(30)
+	saved := c.Save(30)
 
 	rig.Kill(c.Nodes...)
 	end := audience.NoMajority()
@@ -144,7 +144,7 @@ func TestRottenLogAndLedger(t *testing.T) {
 			rig.Parallel(t)
 			c := rig.Up(t, rig.Options{Nodes: 5, Catalog: rig.Titles(40_000, 600)}) // too many to stay in memory
 			audience := c.Watch()
-			saved, victim := c.Fill(30), c.Nodes[0]
+			saved, victim := c.Save(30), c.Nodes[0]
 			rig.Await(t, "the ledger has a table", func() bool {
 				return slices.ContainsFunc(victim.Files("ledger"), func(path string) bool { return strings.HasSuffix(path, ".sst") })
 			})

@@ -233,6 +233,9 @@ func TestNodeThatMakesOtherBytesIsFoundOut(t *testing.T) {
 			}
 		}
 		rig.Saved{key: digest}.RemadeBy(liar)
+		if s.Metric("wick_hash_mismatches_total") >= 2 {
+			require.Contains(t, honest.Sees(liar).Fault, "different bytes", "after its second wrong result")
+		}
 	}
 	saved.AwaitRepair(honest)
 	assert.Contains(t, honest.Sees(liar).Fault, "different bytes")

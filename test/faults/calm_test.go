@@ -8,7 +8,7 @@ import (
 	"github.com/wick-cluster/wick/test/rig"
 )
 
-// The set-ups of other tests fill a cluster with no deadline. This holds one for the largest of their bursts, spread and at one node.
+// Many set-ups fill a cluster with no deadline. This holds one for their bursts, spread and at one node.
 func TestBurstsOfNewTitlesStartBesideOtherViewers(t *testing.T) {
 	rig.Parallel(t)
 	c := rig.Up(t, rig.Options{Nodes: 5})

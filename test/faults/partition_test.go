@@ -25,7 +25,7 @@ func TestPartialPartition(t *testing.T) {
 			coordinator, _ := c.Coordinator()
 			pair := append([]*rig.Node{coordinator}, c.Except(coordinator)...)[first:][:2]
 			third := c.Except(pair...)[0]
-			saved, cold := c.Fill(24, third), c.NewTitles(12)
+			saved, cold := c.Save(24, third), c.NewTitles(12)
 			warm := saved.Keys()
 
 			c.Mute(pair[:1], pair[1:])

@@ -23,7 +23,7 @@ func TestRandomFaults(t *testing.T) {
 	c := rig.Up(t, rig.Options{Nodes: 5, Prewarm: true})
 	c.Unbundle(nil)
 	audience := c.Watch("--duration", "2h")
-	saved := c.Fill(20)
+	saved := c.Save(20)
 	strikeAtRandom(c)
 	saved.ServedBy(c.Nodes...)
 	audience.Judge()

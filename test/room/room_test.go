@@ -77,26 +77,7 @@ func TestPrewarmLeavesRoomToLoseTheLargestHost(t *testing.T) {
 		n.Start()
 	}
 	c.Coordinator()
-	awaitTwoHosts(t, rest)
 	audience.Judge()
-}
-
-// awaitTwoHosts waits until no segment on these nodes has all its holders on one host. No time is promised for that.
-// TestCopiesArePartedWithin3SecondsOfAHostsReturn holds one.
-func awaitTwoHosts(t *testing.T, nodes []*rig.Node) {
-	var keys []media.Key
-	for _, n := range nodes {
-		for _, held := range n.Copies() {
-			keys = append(keys, held.Key)
-		}
-	}
-	rig.Await(t, "no segment has all its copies on one host", func() bool {
-		keys = slices.DeleteFunc(keys, func(key media.Key) bool {
-			holders := nodes[0].Holders(key)
-			return len(holders) == 0 || slices.ContainsFunc(holders, func(n *rig.Node) bool { return n.Host != holders[0].Host })
-		})
-		return len(keys) == 0
-	})
 }
 
 func TestALaptopsDiskCountsOnceAndStaysItsUsers(t *testing.T) {

@@ -17,7 +17,6 @@ import (
 // Start is how one viewer of a burst fared.
 type Start struct {
 	Took       time.Duration
-	Way        time.Duration   // from the multivariant playlist to its request for a segment
 	Rendition  media.Rendition // the best that was offered
 	TurnedAway bool            // at the multivariant playlist, with a retry hint
 	Err        error           // it got neither that nor its first segment
@@ -43,7 +42,6 @@ func Burst(ctx context.Context, t Target) []Start {
 var firstEntry = regexp.MustCompile(`(?m)^[^#\n].*`)
 
 func (s *Start) play(ctx context.Context, url string) (turnedAway bool, err error) {
-	var admitted time.Time
 	for _, kind := range []record.DocumentKind{record.Multivariant, record.MediaPlaylist} {
 		request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
 		if err != nil {
@@ -63,7 +61,6 @@ func (s *Start) play(ctx context.Context, url string) (turnedAway bool, err erro
 		}
 		var uri string
 		if kind == record.Multivariant {
-			admitted = time.Now()
 			list, err := playlist.Parse(body, kind)
 			if err != nil {
 				return false, fmt.Errorf("%s: %w", url, err)
@@ -82,7 +79,6 @@ func (s *Start) play(ctx context.Context, url string) (turnedAway bool, err erro
 		}
 		url = next.String()
 	}
-	s.Way = time.Since(admitted)
 	if !ask(ctx, http.MethodGet, url) {
 		return false, fmt.Errorf("%s was not served", url)
 	}

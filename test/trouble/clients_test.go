@@ -128,34 +128,30 @@ const burstNodes, burstSlots = 5, 7
 func TestBurstOf120ColdStarts(t *testing.T) {
 	need.Cores(t, 8)
 	rig.Parallel(t)
-	work, way := burst(t)
-	requireEverySlotUsed(t, work, way)
+	requireEverySlotUsed(t, burst(t))
 }
 
 func TestABurstOfColdStartsUsesEverySlot(t *testing.T) {
 	if rig.Simulates(t, TestABurstOfColdStartsUsesEverySlot) {
 		return
 	}
-	work, _ := burst(t)
-	requireEverySlotUsed(t, work, 0)
+	requireEverySlotUsed(t, burst(t))
 }
 
 // In 2 of the 3 s, each slot can make one first segment at 1080p, so at least that many viewers must be let in.
-// Admission rightly takes off the time that viewers need to come for their segments, and as much for their way to it.
-func requireEverySlotUsed(t *testing.T, work, way time.Duration) {
+func requireEverySlotUsed(t *testing.T, work time.Duration) {
 	t.Helper()
-	require.GreaterOrEqual(t, work, burstNodes*burstSlots*(media.R1080.Price()-2*way), "each slot has time for a start in 1080p, or as much work in lower rungs")
+	require.GreaterOrEqual(t, work, burstNodes*burstSlots*media.R1080.Price(), "each slot has time for a start in 1080p, or as much work in lower rungs")
 }
 
-// burst requires that each of 120 viewers plays or is turned away in time. It gives the price of what they played, and
-// the mean of their ways.
-func burst(t *testing.T) (work, way time.Duration) {
+// burst requires that each of 120 viewers plays or is turned away in time. It gives the price of what they played.
+func burst(t *testing.T) (work time.Duration) {
 	c := rig.Up(t, rig.Options{Nodes: burstNodes, Slots: burstSlots})
 	audience := c.Watch("--viewers", "8", "--session", "8s", "--seeks", "0")
 	target := newTarget(c, 120)
 
 	end := audience.NoRoom()
-	var late, admitted int
+	var late int
 	var slowest time.Duration
 	played := map[media.Rendition]int{}
 	for _, start := range trouble.Burst(t.Context(), target) {
@@ -166,13 +162,12 @@ func burst(t *testing.T) (work, way time.Duration) {
 		}
 		if !start.TurnedAway {
 			played[start.Rendition]++
-			work, way, admitted = work+start.Rendition.Price(), way+start.Way, admitted+1
+			work += start.Rendition.Price()
 		}
 	}
 	end()
-	way /= time.Duration(max(1, admitted))
-	t.Logf("viewers played %v, which is %s of work, after a way of %s, and the slowest answer took %s", played, work, way, slowest)
+	t.Logf("viewers played %v, which is %s of work, and the slowest answer took %s", played, work, slowest)
 	assert.Zero(t, late, "answers that took over 3 s")
 	judge(t, audience)
-	return work, way
+	return work
 }

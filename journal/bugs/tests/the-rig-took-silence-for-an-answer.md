@@ -18,6 +18,6 @@
 - `Settle` does not wait for an absence of faults, since some tests restart onto full disks on purpose.
 - `Coordinator` does not settle. A start just after a fault has found real bugs.
 - `Get` is no more patient than before. [That loosened tests once](tests-had-become-looser.md).
-- The test of a power cut keeps `Save`, since the cut must come straight after a start's answer.
+- The test of a power cut keeps `Save`, since the cut must come straight after a start's answer. So do five whose bursts a review found in no other test: after a failover or a pause, through one node of three, beside prewarm, and with 40,000 titles.
 
 **Cost.** In a package with real video, each start of a cluster takes about 3 s longer.
