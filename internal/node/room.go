@@ -22,7 +22,12 @@ func (n *node) diskLooksFull() bool { return n.ledger.InMemory() || !ledger.Repo
 // diskFull reports whether a stop could leave less of the ledger on disk than the node has now.
 func (n *node) diskFull() bool { return n.ledger.InMemory() || !ledger.HasRoom(n.Dir) }
 
+// roomToGrow sets no bound while a recovery waits for its restore. Nothing can be deleted until then, so a refusal
+// would leave no way out.
 func (n *node) roomToGrow() (bytes uint64, fullest member.ID) {
+	if n.awaitsRestore() {
+		return 0, member.None
+	}
 	growth := n.demand.Room().Growth
 	return growth.Bytes, growth.Node
 }

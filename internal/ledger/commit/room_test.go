@@ -45,6 +45,14 @@ func TestWithNoRoomOnlyWhatFreesSomeOrEndsAccessIsSent(t *testing.T) {
 	}
 }
 
+func TestAnUrgentChangeIsSentWithNoRoom(t *testing.T) {
+	_, client := newStuttering(t)
+	full := client.Within(func() (uint64, member.ID) { return 0, 2 })
+	result, err := full.Commit(Urgent(t.Context()), ledger.Command{Titles: sourcedTitles(1, 10)})
+	require.NoError(t, err)
+	require.Equal(t, 1, result.Added)
+}
+
 func TestALargeChangeIsDroppedIfItsRoomGoesMeanwhile(t *testing.T) {
 	leader, client := newStuttering(t)
 	result, err := client.Within(func() (uint64, member.ID) {

@@ -11,6 +11,7 @@ import (
 	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/cluster/peer"
 	"github.com/wick-cluster/wick/internal/ledger"
+	"github.com/wick-cluster/wick/internal/ledger/commit"
 	"github.com/wick-cluster/wick/internal/ledger/merge"
 	"github.com/wick-cluster/wick/internal/operate/api"
 	"github.com/wick-cluster/wick/internal/recovery/backup"
@@ -147,7 +148,7 @@ func (m *Merger) mergeFile(ctx context.Context, file Incoming) error {
 		}
 	}
 	var result api.RestoreResult
-	if err := m.Merge(ctx, file, plan, &result); err != nil {
+	if err := m.Merge(commit.Urgent(ctx), file, plan, &result); err != nil {
 		return err
 	}
 	if plan.ChangesTitles() || result.Revoked != nil || result.LostTokens != nil || result.NewToken || result.NewKeys {

@@ -18,8 +18,9 @@ type Space struct {
 
 // growth is how much each of so many ledgers on the file system may add. The rest is for the changes that free room.
 func (s Space) growth(sharers int) uint64 {
-	n := uint64(max(1, sharers))
-	return above(s.Free, max(Disk{Total: s.Total}.reserve()/2, n*workingRoom)) / n
+	n, reserve := uint64(max(1, sharers)), Disk{Total: s.Total}.reserve()
+	kept := min(max(reserve/2, n*workingRoom), reserve*3/4) // so that small changes fit on a disk that only copies have filled
+	return above(s.Free, kept) / n
 }
 
 // Growth is how many bytes every ledger may add, so that a majority of the members can still commit afterwards.

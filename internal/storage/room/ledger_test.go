@@ -28,6 +28,8 @@ func TestLedgersMayGrowAsFarAsAMajorityHasRoom(t *testing.T) {
 	}
 	require.EqualValues(t, 16*mib, AssessGrowth(shared, 4).Bytes)
 
+	require.EqualValues(t, mib/2, shared[0].Ledger.growth(64), "copies leave some room for changes, however many nodes share a disk")
+
 	upgrading := append(ledgers(0), Node{ID: 2}, Node{ID: 3})
 	require.Zero(t, AssessGrowth(upgrading, 3), "a node that does not say restricts nothing")
 }
