@@ -47,6 +47,6 @@ func TestNoCacheMayKeepAnErrorAboutAKeptSegment(t *testing.T) {
 		require.NoError(t, reply.Body.Close())
 		require.Equal(t, status, reply.StatusCode)
 		require.Equal(t, []string{"no-store, private, max-age=0"}, reply.Header.Values("Cache-Control"), status)
-		require.Equal(t, "*", reply.Header.Get("Access-Control-Allow-Origin"), status)
+		require.Equal(t, []string{"*"}, reply.Header.Values("Access-Control-Allow-Origin"), status)
 	}
 }

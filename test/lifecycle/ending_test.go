@@ -67,4 +67,9 @@ func TestAForcedRemovalRotatesTheKeysOnceThoughItsCallerHangsUp(t *testing.T) {
 
 	wick(t, "remove", "--force", dead.ID, "--server", leader.URL, "--token", c.Token)
 	require.Equal(t, after, keys())
+
+	for range 2 { // the first removal of this one rotated nothing
+		wick(t, "remove", "--force", drained.ID, "--server", leader.URL, "--token", c.Token)
+		require.Len(t, keys(), 3)
+	}
 }

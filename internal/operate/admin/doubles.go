@@ -14,12 +14,6 @@ import (
 // Earlier releases gave equal files a title each, and an operator may know of only one. A takedown of that one leaves
 // the film on air. wick can't tell whether the other was meant, so the takedown acts, and then fails and names it.
 
-// doublesPlayOn is that failure. Like a success, it is sent only once the change holds on every node.
-type doublesPlayOn struct{ refusal *api.Error }
-
-func (d doublesPlayOn) Error() string { return d.refusal.Error() }
-func (d doublesPlayOn) Unwrap() error { return d.refusal }
-
 // checkDoubles fails if the films of some titles, which have just been restricted, play on under other ids.
 func (t *takedowns) checkDoubles(ctx context.Context, ids ...media.TitleID) error {
 	films, err := t.files.OldFilms(ids)
@@ -52,7 +46,7 @@ func (t *takedowns) checkFilms(ctx context.Context, films []owners.Film) error {
 	if original, isLiving, _ := t.Ledger.Newest(doubles[0].Of); isLiving && !original.Withdrawn { // a failed read counts as deleted
 		remedy = "Give it the same dates and keys"
 	}
-	return doublesPlayOn{refusal(http.StatusConflict,
+	return heldBack{refusal(http.StatusConflict,
 		"the change was made, but the same film plays on under another id, which an earlier release gave it: %s. %s", strings.Join(pairs, ", "), remedy)}
 }
 

@@ -55,7 +55,7 @@ func (h *changeHandler) findStaged(ctx context.Context, id string) (*media.Title
 	}
 	title, err := h.catalog.findWholeTitle(ctx, id)
 	if err == nil && title.Held == "" {
-		return nil, refusal(http.StatusConflict, "%s has no staged revision", id)
+		return nil, heldBack{refusal(http.StatusConflict, "%s has no staged revision", id)}
 	}
 	return title, err
 }

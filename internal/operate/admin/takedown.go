@@ -52,9 +52,16 @@ func (t *takedowns) restricts(answer func(*http.Request) (any, error)) func(*htt
 	}
 }
 
-// onceTheRestHolds holds back a 412, which says that all but its titles were taken down. It does so with doublesPlayOn too.
+// heldBack is a refusal that may follow a takedown, by this request or by an earlier try. Like a success, it is sent
+// only once that holds on every node.
+type heldBack struct{ refusal *api.Error }
+
+func (h heldBack) Error() string { return h.refusal.Error() }
+func (h heldBack) Unwrap() error { return h.refusal }
+
+// onceTheRestHolds holds back a 412, which says that all but its titles were taken down. It does so with a heldBack too.
 func (t *takedowns) onceTheRestHolds(ctx context.Context, refused error) error {
-	if !api.HasStatus(refused, http.StatusPreconditionFailed) && !errors.As(refused, new(doublesPlayOn)) {
+	if !api.HasStatus(refused, http.StatusPreconditionFailed) && !errors.As(refused, new(heldBack)) {
 		return refused
 	}
 	return cmp.Or(t.awaitTakedown(ctx), refused)

@@ -57,6 +57,20 @@ func TestWhateverTakesSomethingAwayWaitsForEveryNode(t *testing.T) {
 	}
 }
 
+// The first try may have been cut short while it waited.
+func TestARepeatThatFindsNothingStagedWaitsForEveryNode(t *testing.T) {
+	for _, route := range []string{"POST /catalog/promote", "POST /catalog/discard"} {
+		f := newFollower(t)
+		f.mustImport(t, oneFilm)
+		f.stage(t, "corrected")
+		for _, status := range []int{http.StatusOK, http.StatusConflict} {
+			waits := f.takedowns.Load()
+			require.Equal(t, status, f.sendAt(t, f.place(t), route, `{"ids": ["film"]}`).Code, route)
+			require.Greater(t, f.takedowns.Load(), waits, route)
+		}
+	}
+}
+
 // A new route fails this test until somebody has decided whether it takes anything away.
 func TestEveryChangeIsKnownToWaitOrToEndNoAccess(t *testing.T) {
 	judged := []*api.Operation{

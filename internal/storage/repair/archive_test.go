@@ -44,6 +44,7 @@ func TestArchive(t *testing.T) {
 		"older segments are uploaded":             olderSegmentsAreUploaded,
 		"so are the saves of an outage":           savesOfAnOutageAreUploadedAfterIt,
 		"and uploads that were cut off":           cutOffUploadsAreRepeated,
+		"stranded uploads are counted once":       strandedUploadsAreCountedOnce,
 		"one holder uploads though both evict":    oneHolderUploadsThoughBothEvict,
 		"a deletion overtakes uploads":            deletionOvertakesUploads,
 		"the idlest leave first":                  idlestLeaveFirst,

@@ -40,6 +40,32 @@ func TestOthersStandInForANodeThatCannotReachTheBucket(t *testing.T) {
 	require.Eventually(t, func() bool { return len(c.objects()) == 0 }, patience, poll)
 }
 
+func strandedUploadsAreCountedOnce(t *testing.T, c archived) {
+	c.awaitUploads()
+	route := c.bucket.Front(t, 0)
+	c.Connect = route.Connect
+	for _, id := range []member.ID{1, 2} {
+		c.stops[id]()
+		c.Restart(id, c.Node(id).Disk)
+		c.start(id)
+		require.Eventually(t, c.Node(id).Archive.Writable, 3*patience, poll)
+	}
+	route.Fail(buckettest.Denying)
+	require.Eventually(t, func() bool {
+		for _, id := range []member.ID{1, 2} {
+			_ = c.Node(id).Archive.Try(t.Context()) // which reports the fault
+		}
+		c.Assess()
+		return c.Room().NoArchive.Has(1) && c.Room().NoArchive.Has(2)
+	}, patience, poll)
+	c.stops[3]() // the keeper
+
+	c.add(10, 1, 2)
+	require.Eventually(t, func() bool {
+		return c.Node(1).Count("wick_archive_pending")+c.Node(2).Count("wick_archive_pending") == 10
+	}, patience, poll)
+}
+
 func TestASegmentThatWasLostBeforeItsUploadIsUploadedOnceItIsMadeAgain(t *testing.T) {
 	t.Parallel()
 	c := archived{newCluster(t, "a", "b", "c", "d", "e"), buckettest.Start(t).Front(t, 0)}

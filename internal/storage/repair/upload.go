@@ -116,8 +116,8 @@ func (s *Service) writeThrough(ctx context.Context) {
 		if view == nil {
 			continue
 		}
-		due := s.dueForUpload(view, waiting)
-		s.awaitingUpload.Store(int64(len(due)))
+		due, stranded := s.dueForUpload(view, waiting)
+		s.awaitingUpload.Store(int64(len(due) + stranded))
 		if len(due) == 0 || !s.mayWriteThrough() {
 			continue
 		}
@@ -138,8 +138,9 @@ func (s *Service) writeThrough(ctx context.Context) {
 	}
 }
 
-// dueForUpload also forgets the copies that are another's to upload, or that no record has come to name.
-func (s *Service) dueForUpload(view *clusterView, waiting map[disk.Copy]time.Time) (due []disk.Copy) {
+// dueForUpload also forgets the copies that are another's to upload, or that no record has come to name. stranded
+// counts those that no holder can upload, if this node is their first live one.
+func (s *Service) dueForUpload(view *clusterView, waiting map[disk.Copy]time.Time) (due []disk.Copy, stranded int) {
 	for c, stored := range waiting {
 		record, mine, _ := s.cfg.Copies.Owes(c) // a survey reports a ledger that can't be read
 		uploader, age := view.uploader(record), time.Since(stored)
@@ -148,11 +149,14 @@ func (s *Service) dueForUpload(view *clusterView, waiting map[disk.Copy]time.Tim
 		case mine && uploader == view.self:
 			due = append(due, c)
 		case mine && mayFallToThisNode:
+			if uploader == member.None && record.Holders[slices.IndexFunc(record.Holders, view.up.Has)] == view.self {
+				stranded++
+			}
 		case mine, age > s.cfg.SweepAfter && !s.mayYetBeSaved(c):
 			delete(waiting, c)
 		}
 	}
-	return due
+	return due, stranded
 }
 
 // mayYetBeSaved reports whether a copy has no record and is still here. A late claim of it is accepted until it is swept.

@@ -22,9 +22,13 @@ import (
 // A mark keeps its node unready, so none may stay when the coordinator that set it has been deposed. The next one
 // removes the node if it has no copy and can be spared. Otherwise it takes the mark back, once the node is up.
 
-// forcedPrefix and a node's id come with the mark of a forced removal, and go with the revocation. So whichever
-// coordinator revokes the node also rotates the signing keys, and a repeat does not.
-const forcedPrefix = "removed-by-force/"
+const (
+	// forcedPrefix and a node's id come with the mark of a forced removal, and go with the revocation. So whichever
+	// coordinator revokes the node also rotates the signing keys.
+	forcedPrefix = "removed-by-force/"
+	// rotatedPrefix and its id then stay. That tells a repeat from the first forced removal of a node that has left.
+	rotatedPrefix = "keys-rotated-after/"
+)
 
 const (
 	reconcileEvery = time.Second

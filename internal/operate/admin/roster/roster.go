@@ -350,19 +350,23 @@ func (r *Roster) remove(ctx context.Context, c change, s state) error {
 			return err
 		}
 	}
-	return r.revoke(ctx, id, spent)
+	return r.revoke(ctx, c, spent)
 }
 
 // revoke is the last step of a removal. If that was forced, the same command rotates the signing keys.
-func (r *Roster) revoke(ctx context.Context, id member.ID, spent []ledger.Setting) error {
-	cmd, forced := ledger.Command{Settings: append(spent, r.Ledger.RevokeNode(id)...)}, forcedPrefix+id.String()
-	if _, isForced := r.Ledger.Setting(forced); isForced {
+func (r *Roster) revoke(ctx context.Context, c change, spent []ledger.Setting) error {
+	id := c.Member.ID
+	cmd := ledger.Command{Settings: append(spent, r.Ledger.RevokeNode(id)...)}
+	forced, rotated := forcedPrefix+id.String(), rotatedPrefix+id.String()
+	_, wasForced := r.Ledger.Setting(forced)
+	_, hasRotated := r.Ledger.Setting(rotated)
+	if wasForced || c.Action == forceRemove && !hasRotated {
 		rotation, err := r.RotateKeys()
 		if err != nil {
 			return err
 		}
-		cmd.If = []ledger.Setting{ledger.Switch(forced, true)} // or another coordinator has done all of this
-		cmd.Settings = slices.Concat(cmd.Settings, rotation, []ledger.Setting{ledger.Switch(forced, false)})
+		cmd.If = []ledger.Setting{ledger.Switch(forced, wasForced), ledger.Switch(rotated, hasRotated)} // or another coordinator has done all of this
+		cmd.Settings = slices.Concat(cmd.Settings, rotation, []ledger.Setting{ledger.Switch(forced, false), ledger.Switch(rotated, true)})
 	}
 	_, err := r.Commit.Commit(ctx, cmd)
 	return err

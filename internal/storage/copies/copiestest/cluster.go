@@ -274,13 +274,13 @@ func (c *Cluster) Record(s Segment) ledger.Record {
 	return r
 }
 
-// Count sums one of the node's counters over its labels.
+// Count sums one of the node's counters or gauges over its labels.
 func (n *Node) Count(name string) (sum float64) {
 	families, _ := n.Metrics.Gather() // an error leaves the sum at zero, which the test sees
 	for _, family := range families {
 		if family.GetName() == name {
 			for _, m := range family.GetMetric() {
-				sum += m.GetCounter().GetValue()
+				sum += m.GetCounter().GetValue() + m.GetGauge().GetValue()
 			}
 		}
 	}
