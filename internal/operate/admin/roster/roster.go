@@ -360,7 +360,8 @@ func (r *Roster) revoke(ctx context.Context, c change, spent []ledger.Setting) e
 	forced, rotated := forcedPrefix+id.String(), rotatedPrefix+id.String()
 	_, wasForced := r.Ledger.Setting(forced)
 	_, hasRotated := r.Ledger.Setting(rotated)
-	if wasForced || c.Action == forceRemove && !hasRotated {
+	isFirstForce := c.Action == forceRemove && !hasRotated
+	if wasForced || isFirstForce {
 		rotation, err := r.RotateKeys()
 		if err != nil {
 			return err
