@@ -45,8 +45,6 @@ const (
 	// A read of the bucket that takes hedgeAfter gets an encode beside it. The next get less time, for waryFor.
 	hedgeAfter = 250 * time.Millisecond
 	waryFor    = 2 * time.Second
-	// A node that is silent for suspectAfter gets no lease, so another repeats the encode that it has begun by itself.
-	suspectAfter = 600 * time.Millisecond
 )
 
 // evening is three nodes on small disks, and a crowd that watches what nobody has watched before.
@@ -291,7 +289,7 @@ func TestACatalogueFiveTimesTheDisks(t *testing.T) {
 	e.Note("played %d MiB in %d segments; evicted ones start in %v at the median and %v at most", e.played>>20, len(e.saved), times[len(times)/2], slices.Max(times))
 	rebuilt = e.Metric("wick_segments_rebuilt_total") - rebuilt
 	slowReads := atLeast(hedgeAfter, e.bucket.Reads()[earlierReads:]) // the audience's too
-	require.LessOrEqual(t, rebuilt, max(atLeast(hedgeAfter, times), slowReads), "only a slow read gets an encode; the starts took %v", times)
+	require.LessOrEqual(t, rebuilt, slowReads, "only a slow read gets an encode; the starts took %v", times)
 	require.Contains(t, e.Wick("status"), "has the only copy of")
 	for _, s := range audience.Judge("--has-archive").Segments { // the checker does not read the bucket
 		if _, known := e.saved[s.Key]; !known {
@@ -327,9 +325,8 @@ func TestAnArchiveOutlivesTheLedgerAndEndsWithItsTitles(t *testing.T) {
 	var times []time.Duration
 	for three := range slices.Chunk(keys, len(e.Nodes)) {
 		times = append(times, e.startOnEachNode(three)...)
-		ordered := atLeast(hedgeAfter, times) + atLeast(suspectAfter, times)
 		// A second worker gets an encode that is slow itself.
-		require.LessOrEqual(t, e.Metric("wick_encodes_total"), ordered+e.Metric("wick_hedges_total"), "after starts of %v", times)
+		require.LessOrEqual(t, e.Metric("wick_encodes_total"), atLeast(hedgeAfter, times)+e.Metric("wick_hedges_total"), "after starts of %v", times)
 	}
 	require.Zero(t, e.Metric("wick_segments_saved_total"))
 	require.Zero(t, e.Metric(`wick_repairs_total{action="reencode"}`))

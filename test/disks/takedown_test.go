@@ -39,7 +39,7 @@ func TestATakedownWorksOnDisksWithNoByteLeft(t *testing.T) {
 		disk.Fill(0)
 	}
 	withdraw(1, titles/2)
-	c.Restart(func() {
+	c.Reboot(func() {
 		for _, disk := range disks {
 			disk.Fill(0)
 		}

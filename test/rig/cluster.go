@@ -40,6 +40,8 @@ type Options struct {
 	// OnDisk keeps the data in the temporary folder. By default it is in memory, where there is
 	// room, so that another program's disk writes don't add a stall that the test did not plan.
 	OnDisk bool
+	// Unsettled goes on as soon as "wick up" says that the cluster is up, for a test of that moment.
+	Unsettled bool
 	// Port is the first port, if it can't be any free one. Data is what "wick up" finds in its folder.
 	Port int
 	Data fs.FS
@@ -116,7 +118,9 @@ func Up(t testing.TB, o Options) *Cluster {
 	if simulated() {
 		c.network = newNetwork(c.Nodes)
 	}
-	c.Settle()
+	if !o.Unsettled {
+		c.Settle()
+	}
 	return c
 }
 

@@ -90,7 +90,21 @@ func (c *Cluster) Restart(prepare func()) {
 	c.startApart(prepare)
 }
 
+// Reboot is Restart for a test whose fault it is. It goes on as soon as there is a coordinator.
+func (c *Cluster) Reboot(prepare func()) {
+	c.t.Helper()
+	c.Stop()
+	c.startEach(prepare)
+	c.Coordinator()
+}
+
 func (c *Cluster) startApart(prepare func()) {
+	c.t.Helper()
+	c.startEach(prepare)
+	c.Settle()
+}
+
+func (c *Cluster) startEach(prepare func()) {
 	c.t.Helper()
 	if prepare != nil {
 		prepare()
@@ -98,7 +112,6 @@ func (c *Cluster) startApart(prepare func()) {
 	for _, n := range c.Nodes {
 		n.Start()
 	}
-	c.Settle()
 }
 
 // Mute holds back all that some nodes send to others. The opposite direction still works.

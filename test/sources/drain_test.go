@@ -22,7 +22,7 @@ func TestADrainEndsThoughASegmentHasLostItsCopiesAndItsSource(t *testing.T) {
 	key := segment("film", late)
 	play(t, c.Nodes[0], key).Whole(t)
 	holder := c.Nodes[0].Holders(key)[0]
-	c.Restart(func() {
+	c.Reboot(func() {
 		require.NoError(t, os.Remove(source))
 		for _, n := range c.Nodes {
 			for _, lost := range n.Copies() {

@@ -20,7 +20,7 @@ func upInMidUpgrade(t *testing.T, leads, follows string) (c *rig.Cluster, coordi
 	c = rig.Up(t, rig.Options{Binary: rig.Release(t, member.Previous), Catalog: rig.Titles(2, 4)})
 	c.Wick("lease", "10s")
 	coordinator = c.Nodes[0]
-	c.Restart(func() {
+	c.Reboot(func() {
 		for _, n := range c.Nodes {
 			n.Argv[0] = follows
 		}
@@ -66,7 +66,7 @@ func TestANodeThatIsNotUpgradedYetServesNothingThatWasTakenDown(t *testing.T) {
 	c := rig.Up(t, rig.Options{Binary: rig.Release(t, member.Previous), Catalog: rig.Titles(2, 4)})
 	c.ShortenLease()
 	upgraded, old := c.Nodes[:2], c.Nodes[2]
-	c.Restart(func() {
+	c.Reboot(func() {
 		for _, n := range upgraded {
 			n.Argv[0] = rig.Binary(t)
 		}

@@ -15,8 +15,9 @@ With the bucket holding back uploads for the 3 s before the kill, the old test f
 | what | now |
 |---|---|
 | `TestACatalogueFiveTimesTheDisks` reads the bucket while uploads are under way. | The same check. |
-| It allowed no rebuilt segment, though a read of over 250 ms is meant to get an encode. | One for each read that the viewer or the bucket's front saw take so long. On a calm host that is none. |
-| The other test allowed one encode for a slow start. A node that is silent for 600 ms has its own encode repeated elsewhere. | Two, for a start of over 600 ms. |
+| It allowed no rebuilt segment, though a read of over 250 ms is meant to get an encode. | One for each read that the bucket's front saw take so long. On a calm host that is none. |
 | Its set-up filled the disks with no regard to eviction. On crowded cores they ran full, and a segment came unsaved. | Each round waits for room. The other test still holds eviction to a crowd's pace. |
+
+**Undone, as looser.** An independent review, by a model, planted a slow read in wick itself. A first form of the bound on rebuilds also counted the viewer's times, so each rebuild excused itself. A first form also allowed two encodes for a start of over 600 ms, since a node that is silent so long has its own encode repeated elsewhere. No metric tells those two apart, so the old bound of one stays, and such a pause can still fail the test.
 
 **Wrong guesses.** With only the test's length to go by, the best fit was a request that hung for 30 s. 185 runs with pauses never showed the failure, since the kill must fall within about 100 ms. A first try at forcing it held uploads for 2 s, and passed; why was not traced.
