@@ -44,13 +44,11 @@ var standsFor = []func(now, old choice) bool{
 	func(now, old choice) bool {
 		return now.Language == old.Language && now.Role == old.Role && now.Forced == old.Forced
 	},
-	func(now, old choice) bool {
-		speaksAlike := sameLanguage(now.Language, old.Language) || sameLanguage(now.origin.Tag.Language, old.origin.Tag.Language)
-		return speaksAlike && now.servesAs(old)
-	},
-	func(now, old choice) bool { // masters often name no language
-		isUntagged := now.origin.Tag.Language == "" || old.origin.Tag.Language == ""
-		return isUntagged && now.origin.Path == old.origin.Path && now.servesAs(old)
+	func(now, old choice) bool { return sameLanguage(now.Language, old.Language) && now.servesAs(old) },
+	func(now, old choice) bool { // masters often name no language, or a wrong one that an operator has corrected
+		is, was := now.origin.Tag.Language, old.origin.Tag.Language
+		mayBeAlike := is == "" || was == "" || sameLanguage(is, was)
+		return mayBeAlike && now.origin.Path == old.origin.Path && now.servesAs(old)
 	},
 }
 
@@ -64,12 +62,11 @@ func sameLanguage(a, b string) bool {
 	return a != "" && oneNarrowsTheOther
 }
 
-// servesAs tells the programme from a commentary or a description, and whole subtitles from forced ones.
+// servesAs compares what viewers are told that two tracks are for. A dub is the programme as much as the original is.
 func (c choice) servesAs(old choice) bool {
-	isProgramme := func(role media.Role) bool { return role != media.Commentary && role != media.Description }
-	areProgrammes := isProgramme(c.origin.Tag.Role) && isProgramme(old.origin.Tag.Role)
-	sameRole, forcedAlike := c.Role == old.Role || areProgrammes, c.Forced == old.Forced || old.Labelled
-	return sameRole && forcedAlike
+	isProgramme := func(role media.Role) bool { return role == media.Main || role == media.Dub }
+	sameRole := c.Role == old.Role || isProgramme(c.Role) && isProgramme(old.Role)
+	return sameRole && c.Forced == old.Forced
 }
 
 // choices leaves out AC-3, which goes on as AAC.
@@ -101,19 +98,11 @@ func unmatchedIn(next, old []choice) []choice {
 	return old
 }
 
-// lost gives the tracks that the next list lacks, but for those that the row's profile, its layout or an answer takes away.
-func (r *replacement) lost(d *delivery, answers Answers) []choice {
-	next := r.next.choices()
-	for _, t := range d.tracks {
-		isLeft := func(t *foundTrack) bool { return t != nil && slices.Contains(answers.Leave, d.codeOf(t)) }
-		isAnswered := isLeft(t) || isLeft(t.stereo)
-		if d.isOut(t) && isAnswered {
-			next = append(next, choice{t.entry, t.origin})
-		}
-	}
+// lost gives the tracks that the next list lacks, but for those that the row's profile or its layout takes away.
+func (r *replacement) lost() []choice {
 	had, asked := recipe.OptionsOf(&r.was.base), recipe.OptionsOf(&r.onDisk.base)
 	isRelaid := asked.Layout != "" && asked.Layout != had.Layout
-	return slices.DeleteFunc(unmatchedIn(next, r.was.choices()), func(c choice) bool {
+	return slices.DeleteFunc(unmatchedIn(r.next.choices(), r.was.choices()), func(c choice) bool {
 		isMastersAudio := c.origin.Kind == media.Audio && c.origin.Path == ""
 		isLaidOutAgain := isRelaid && isMastersAudio && r.sameMaster
 		isReprofiled := c.origin.Format == media.Surround && had.Profile != asked.Profile
@@ -125,7 +114,7 @@ func (r *replacement) lost(d *delivery, answers Answers) []choice {
 func (r *replacement) checkLosses(d *delivery, known Evidence) (notes []string, _ error) {
 	var codes []string
 	var refusal LossError
-	for _, c := range r.lost(d, known.Answers) {
+	for _, c := range r.lost() {
 		// The new master counts, so that an old answer fits no later delivery. A 5.1 has the code of its stereo, and goes with that.
 		sum := sha256.Sum256(fmt.Appendf(nil, "%q %q %d %q %q %q", d.title, contentOf(r.onDisk.base.Source), c.origin.Kind, c.origin.Path, c.origin.Content, c.origin.Streams))
 		code, name := codeEncoding.EncodeToString(sum[:5]), fmt.Sprintf("%s (%s)", c.Rendition, r.was.describe(c.origin))

@@ -80,3 +80,77 @@ func TestANewMasterLosesNoMixUnasked(t *testing.T) {
 		require.Error(t, err, "an answer fits only its own delivery")
 	}
 }
+
+func TestFullSubtitlesDoNotGiveWayUnaskedToForcedOnes(t *testing.T) {
+	withSubtitles := func(content, file string, forced bool) media.Plan {
+		plan := probe(t, "/film.mkv", content, "720p", file)
+		plan.Listed[1].Language, plan.Listed[1].Forced = "en", forced
+		return plan
+	}
+	film, next := after(t, nil, withSubtitles("a", "full.srt", false)), withSubtitles("b", "forced.srt", true)
+	_, _, err := revise.Replace(film, next, revise.Evidence{})
+	require.ErrorContains(t, err, "would lose")
+
+	labelled, _, err := revise.Set(film, media.Subtitles.Track(0), revise.Labels{Name: new("English")})
+	require.NoError(t, err)
+	film = after(t, film, labelled)
+	var answers revise.Answers
+	_, _, err = revise.Replace(film, next, revise.Evidence{})
+	if err != nil {
+		for _, line := range askedTrack.FindAllStringSubmatch(err.Error(), -1) {
+			answers.Take = append(answers.Take, line[1])
+		}
+	}
+	_, _, err = revise.Replace(film, next, revise.Evidence{Answers: answers})
+	require.ErrorContains(t, err, "would lose")
+}
+
+func TestLeavingAMixOfANewMasterDropsNoDubOfItsLanguage(t *testing.T) {
+	old := masterWith(t, "a", "en de")
+	dub := probe(t, "/film.de.wav", "dub", "stereo")
+	dub.Listed[0].Language = "de"
+	_, err := old.Attach(&dub)
+	require.NoError(t, err)
+	film := after(t, nil, old)
+	plan, _, err := revise.Remove(film, media.Audio.Track(1))
+	require.NoError(t, err)
+	film = after(t, film, plan)
+
+	next := masterWith(t, "b", "en de")
+	_, _, err = revise.Replace(film, next, revise.Evidence{})
+	require.Error(t, err)
+	asked := askedTrack.FindAllStringSubmatch(err.Error(), -1)
+	require.Len(t, asked, 2, err)
+	answers := revise.Answers{Take: []string{asked[0][1]}, Leave: []string{asked[1][1]}}
+	_, _, err = revise.Replace(film, next, revise.Evidence{Answers: answers})
+	require.ErrorContains(t, err, "would lose")
+	require.ErrorContains(t, err, ".de.wav")
+}
+
+func TestATrackOfAnotherPurposeStandsForNone(t *testing.T) {
+	for _, role := range []media.Role{media.Description, media.Commentary} {
+		film, dub := after(t, nil, masterWith(t, "a", "en")), probe(t, "/late/mix.wav", "dub", "stereo")
+		plan, err := add(film, &dub, revise.Labels{Language: new("en"), Role: &role})
+		require.NoError(t, err)
+		longer := masterWith(t, "b", "en en")
+		longer.Frames *= 2
+		_, _, err = revise.Replace(after(t, film, plan), longer, revise.Evidence{})
+		require.ErrorContains(t, err, "mix.wav")
+	}
+
+	captioned, plain := probe(t, "/film.mkv", "a", "720p", ".en.sdh.srt"), probe(t, "/film.mkv", "b", "720p", ".en.srt")
+	captioned.Listed[1].Language, captioned.Listed[1].Role, plain.Listed[1].Language = "en", media.Captions, "en"
+	_, _, err := revise.Replace(after(t, nil, captioned), plain, revise.Evidence{})
+	require.ErrorContains(t, err, ".en.sdh.srt")
+}
+
+func TestAWrongTagLetsNoOtherFileStandForADub(t *testing.T) {
+	film, dub := after(t, nil, masterWith(t, "a", "en")), probe(t, "/late/mix.wav", "dub", "stereo")
+	dub.Listed[0].Language = "en"
+	plan, err := add(film, &dub, revise.Labels{Language: new("de")})
+	require.NoError(t, err)
+	longer := masterWith(t, "b", "en en")
+	longer.Frames *= 2
+	_, _, err = revise.Replace(after(t, film, plan), longer, revise.Evidence{})
+	require.ErrorContains(t, err, "mix.wav")
+}

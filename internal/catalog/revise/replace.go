@@ -86,7 +86,7 @@ func Replace(old *media.Title, probed media.Plan, known Evidence) (_ media.Plan,
 		}
 	}
 	if !known.takesNoFiles {
-		notes = r.keepLeftBehind(r.lost(d, known.Answers), known.LeftBehind)
+		notes = r.keepLeftBehind(r.lost(), known.LeftBehind)
 		gone, err := r.checkLosses(d, known)
 		if err != nil {
 			return media.Plan{}, nil, err
