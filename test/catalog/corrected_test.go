@@ -4,6 +4,7 @@ package catalog_test
 
 import (
 	"net/http"
+	"os"
 	"path"
 	"path/filepath"
 	"testing"
@@ -35,6 +36,28 @@ func TestAWatcherIsLedToTheCorrectedSubtitles(t *testing.T) {
 		reply := rig.Download(t.Context(), watched+name)
 		require.Equal(t, http.StatusOK, reply.Status)
 		require.Contains(t, string(reply.Body), "Good day")
+	}
+}
+
+func TestEachWatcherIsLedToTheCorrectionOfItsOwnFile(t *testing.T) {
+	rig.Parallel(t)
+	library := t.TempDir()
+	rows := "id,source\nfilm," + put(t, filepath.Join(library, "film.mp4"), film(t, 3)) + "\n"
+	require.NoError(t, os.MkdirAll(filepath.Join(library, "Subs", "film"), 0o755))
+	write := func(version string) {
+		subtitles(t, filepath.Join(library, "Subs", "film", "2_English.srt"), version+" first")
+		subtitles(t, filepath.Join(library, "Subs", "film", "3_English.srt"), version+" second")
+	}
+	write("old")
+	c := rig.Up(t, rig.Options{Slots: 2, Catalog: rows})
+	watched := openings(t, c.Nodes[0])
+	write("new")
+	require.Contains(t, importCSV(c, rows, "--replace"), "1 replaced")
+	c.Wick("catalog", "track", "set", "film", "subtitles1", "--name", "Renamed")
+	for rendition, text := range map[string]string{"subtitles1": "new first", "subtitles2": "new second"} {
+		reply := rig.Download(t.Context(), c.Nodes[0].URL+path.Dir(watched[rendition])+"/0.vtt")
+		require.Equal(t, http.StatusOK, reply.Status)
+		require.Contains(t, string(reply.Body), text)
 	}
 }
 
