@@ -65,7 +65,8 @@ func sameLanguage(a, b string) bool {
 // servesAs compares what viewers are told that two tracks are for. A dub is the programme as much as the original is.
 func (c choice) servesAs(old choice) bool {
 	isProgramme := func(role media.Role) bool { return role == media.Main || role == media.Dub }
-	sameRole := c.Role == old.Role || isProgramme(c.Role) && isProgramme(old.Role)
+	areProgrammes := isProgramme(c.Role) && isProgramme(old.Role)
+	sameRole := c.Role == old.Role || areProgrammes
 	return sameRole && c.Forced == old.Forced
 }
 

@@ -48,7 +48,8 @@ func correctionOf(old *media.Track, was, now *media.Plan) (_ media.Track, isFoun
 			continue
 		}
 		after, _ := textOf(&track, now)
-		sameFile := after.location == before.location || after.sidecar != "" && after.sidecar == before.sidecar
+		sameName := after.sidecar != "" && after.sidecar == before.sidecar
+		sameFile := sameName || after.location == before.location
 		if sameFile && after.part == before.part {
 			return track, true
 		}
