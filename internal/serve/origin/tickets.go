@@ -54,6 +54,7 @@ func (x *exchange) admit(prepared bool) (tiers int, err error) {
 		ctx, cancel = context.WithDeadline(ctx, x.arrived.Add(demand.RefuseAfter))
 		defer cancel()
 	}
+	cameLate := time.Since(x.arrived) > wire.SlightHoldUp // it has waited for a read lease, or on another node
 	verdict := x.cfg.Demand.Admit(ctx, x.title, visitor)
 	switch verdict.Refusal {
 	case wire.Admitted:
@@ -78,7 +79,7 @@ func (x *exchange) admit(prepared bool) (tiers int, err error) {
 	admitted.Inc()
 	if key != nil {
 		t := ticket.Ticket{Viewer: visitor.Viewer, Tiers: verdict.Rungs, Issued: x.arrived}
-		if verdict.Delayed {
+		if cameLate || verdict.Delayed {
 			t.Delayed = time.Since(x.arrived)
 		}
 		x.ticket = signedTicket{t, key.Sign(t, x.title.ID)}

@@ -1,6 +1,7 @@
 package origin
 
 import (
+	"context"
 	"fmt"
 	"net/http"
 	"net/url"
@@ -232,5 +233,19 @@ func TestATicketStatesHowLongAFaultKeptItsViewerWaiting(t *testing.T) {
 		require.True(t, valid)
 		require.Equal(t, 1900*time.Millisecond, got.Delayed)
 		require.Equal(t, media.Tiers, got.Tiers)
+	})
+}
+
+func TestATicketStatesHowLongItsViewerWaitedForAReadLease(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const wait = 1900 * time.Millisecond
+		w, leased := newWorldWithTickets(t), time.Now().Add(wait)
+		w.cfg.AwaitReadLease = func(context.Context, time.Time) error {
+			time.Sleep(time.Until(leased))
+			return nil
+		}
+		got, valid := ticket.Key(w.ticketKey).Check(w.get(filmsMaster).Header().Get(ticket.Header), "film", time.Now())
+		require.True(t, valid)
+		require.Equal(t, wait, got.Delayed)
 	})
 }

@@ -44,7 +44,7 @@ type Ticket struct {
 	Viewer wire.ViewerID
 	Tiers  int // how many tiers of the ladder it was given
 	Issued time.Time
-	// Delayed is how long admission kept the viewer waiting for a fault, which counts towards its start.
+	// Delayed is how long a fault kept the viewer waiting to be let in, which counts towards its start.
 	Delayed time.Duration
 }
 
