@@ -106,7 +106,8 @@ func (c *handoverState) begin(r *http.Request) {
 	c.keepRequest()
 	c.midway = false
 	if isRepeatable(r) {
-		c.request, c.arrived = r, arrival(r, 0)
+		c.request = r
+		c.arrived, _ = arrival(r, 0)
 	}
 }
 

@@ -48,15 +48,24 @@ var (
 	errAroundCache = &refusal{http.StatusGatewayTimeout, "", "ask again around the cache", ""}
 )
 
-// arrival is when a request reached the front, or else this node. Its deadlines count from then.
-// unstated is a wait that its headers leave out.
-func arrival(r *http.Request, unstated time.Duration) time.Time {
-	waited := r.Header[waitedHeader]
+// arrival is when a request reached the front, or else this node. unstated is a wait that its headers leave out.
+// Its deadlines count from counted, which is at most mostWaited ago.
+func arrival(r *http.Request, unstated time.Duration) (counted, actual time.Time) {
+	now, waited := time.Now(), r.Header[waitedHeader]
 	if waited == nil {
-		return time.Now()
+		return now, now
 	}
 	elsewhere, _ := readMillis(waited[0])
-	return time.Now().Add(-min(elsewhere+unstated, mostWaited))
+	return now.Add(-min(elsewhere+unstated, mostWaited)), now.Add(-(elsewhere + unstated))
+}
+
+// countWholeWait takes back the time that mostWaited gave, from a start that can still be refused in time. Any other
+// request keeps it, since the coordinator may yet say that its viewer plays on.
+func (x *exchange) countWholeWait() {
+	canBeInTime := time.Since(x.firstArrived) < promised[false]
+	if canBeInTime && x.firstArrived.Before(x.arrived) && x.surelyStarts(x.file) {
+		x.arrived = x.firstArrived
+	}
 }
 
 // frontClocks finds the time that a request has lost on a node that handed it back, or took no connection. HAProxy

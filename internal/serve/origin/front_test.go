@@ -50,6 +50,27 @@ func TestARefusalCountsTheTimeOnOtherNodes(t *testing.T) {
 	}
 }
 
+func TestAStartThatComesFromAnotherNodeJustBeforeItsDeadlineKeepsIt(t *testing.T) {
+	const opening, usualGrace = "/titles/film/720p/0.m4s", 500 * time.Millisecond
+	for name, c := range map[string]struct {
+		path, waited string
+		left         time.Duration
+	}{
+		"a first segment":               {opening, "2400", 100 * time.Millisecond},
+		"one that is due":               {opening, "2700", 0},
+		"a player that says so":         {third + "?CMCD=su", "2400", 100 * time.Millisecond},
+		"a viewer who may be watching":  {third, "2400", usualGrace},
+		"a start that is late whatever": {opening, "3100", usualGrace},
+	} {
+		inWorld(t, func(t *testing.T, w *world) {
+			w.startsAreSlow = true
+			began := time.Now()
+			requireRefusal(t, http.StatusServiceUnavailable, w.get(c.path, waitedHeader, c.waited))
+			require.Equal(t, c.left, time.Since(began), name)
+		})
+	}
+}
+
 func TestARefusalCountsTheTimeOnANodeThatHandedTheRequestBack(t *testing.T) {
 	for _, skew := range []time.Duration{0, time.Hour, -time.Hour} {
 		inWorld(t, func(t *testing.T, w *world) {

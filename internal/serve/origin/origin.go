@@ -178,7 +178,8 @@ func New(cfg Config) *Origin {
 }
 
 func (o *Origin) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	x := exchange{Origin: o, w: w, r: r, arrived: arrival(r, o.fronts.unstatedWait(r))}
+	x := exchange{Origin: o, w: w, r: r}
+	x.arrived, x.firstArrived = arrival(r, o.fronts.unstatedWait(r))
 	x.readEdge()
 	x.judgeAccess() // even a refusal needs its headers
 	if r.Method == http.MethodOptions {
@@ -212,6 +213,8 @@ type exchange struct {
 	logged  accesslog.Entry
 	edge    edgeRequest
 	filter  offer.Filter
+	// firstArrived is earlier than arrived if the request has waited elsewhere for over mostWaited.
+	firstArrived time.Time
 	// judgedBy is the rule by which the request was last judged, and denied is why that keeps it out.
 	judgedBy *Access
 	denied   error

@@ -134,6 +134,7 @@ func (d *delivery) awaitSaved(ctx context.Context) (err error) {
 		d.lookAhead()
 		return nil
 	}
+	d.countWholeWait()
 	outcome, err := d.order(ctx, func() (demand.Outcome, error) { return d.cfg.Demand.Await(ctx, d.request()) })
 	d.record, d.making, d.warm, d.starts = outcome.Record, outcome.Timing, outcome.Warm, outcome.Start
 	d.begins, d.unsaved, d.made, d.lateBy = outcome.Begins, outcome.Unsaved, outcome.Bytes, outcome.LateBy
