@@ -12,6 +12,7 @@ import (
 	"github.com/wick-cluster/wick/internal/serve/dash"
 	"github.com/wick-cluster/wick/internal/serve/hls"
 	"github.com/wick-cluster/wick/internal/serve/offer"
+	"github.com/wick-cluster/wick/internal/serve/ticket"
 )
 
 // serveMultivariant serves a multivariant playlist or a DASH manifest.
@@ -67,6 +68,9 @@ func (x *exchange) serveMultivariant() error {
 		tracks.ForBrowser = fromBrowser(x.r)
 		tracks.Ticket, tracks.Steered = x.ticket.text, x.maySteer(tracks)
 		tracks.Caps = capsToList(tracks)
+		if x.ticket.text != "" { // an app that has followed the redirect to a short ladder sees only this reply
+			x.w.Header().Set(ticket.Header, x.ticket.text)
+		}
 		x.sendViewersPlaylist(contentType, writerOf(text), x.playlists.zip)
 		return nil
 	}

@@ -69,6 +69,15 @@ func TestAShortLadderCarriesItsTicket(t *testing.T) {
 	assert.Equal(t, "/titles/film/720p/0.m4s?v="+admitted.Get(ticket.Header), first)
 }
 
+func TestAnAppThatFollowsTheRedirectToAShortLadderSeesItsTicket(t *testing.T) {
+	w := newWorldWithTickets(t)
+	w.rungsCut = 1
+	admitted := w.get(filmsMaster).Header()
+	require.NotEmpty(t, admitted.Get(ticket.Header))
+	ladder := w.get(resolve(t, filmsMaster, admitted.Get("Location")))
+	require.Equal(t, admitted.Get(ticket.Header), ladder.Header().Get(ticket.Header))
+}
+
 func TestAForgedTicketIsLikeNone(t *testing.T) {
 	w := newWorldWithTickets(t)
 	forged := url.QueryEscape(ticket.Key("a guess").Sign(ticket.Ticket{Viewer: 1}, "film") + "\n#EXT")

@@ -6,4 +6,5 @@
 - **Fix:** A ticket also states the wait if the request was over 0.5 s old when it came to admission. A shorter one shows in the ticket's age.
 - **Test:** `TestATicketStatesHowLongItsViewerWaitedForAReadLease`, which was an expected failure.
 - **Cost:** Such a viewer now gets 503 and asks again, where it got its segment late.
-- **Still open:** In two runs after the fix, 2 and 3 of 16 starts were still late. Those of the second run had waited about 2 s. A wait in the coordinator's line is not stated. See the known issues.
+- **A second cause:** In three runs after that fix, 1 to 3 of 16 starts were still late. I suspected the deadline of the fetch, but those viewers had no ticket. They had been redirected to a short ladder, and only the redirect had `X-Wick-Ticket`, which an HTTP library does not show. When they took the ticket from the playlist, none of 32 was late. The short ladder now has the header too, which `TestAnAppThatFollowsTheRedirectToAShortLadderSeesItsTicket` checks.
+- **Still open:** A wait in the coordinator's line is not stated. See the known issues.
