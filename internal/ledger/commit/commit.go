@@ -37,6 +37,8 @@ type Client struct {
 	net    *peer.Network
 	ledger *ledger.Ledger
 
+	bookings bookings
+
 	mu      sync.Mutex
 	term    context.Context // ends when the leader changes
 	endTerm context.CancelFunc
@@ -44,11 +46,14 @@ type Client struct {
 
 // New returns a client, and serves other nodes' commands on net.
 func New(log Consensus, net *peer.Network, l *ledger.Ledger) *Client {
-	c := &Client{log: log, net: net, ledger: l}
+	c := &Client{log: log, net: net, ledger: l, bookings: bookings{held: map[string]heldRoom{}}}
 	c.term, c.endTerm = context.WithCancel(context.Background())
 	log.OnLeader(c.leaderChanged)
 	peer.HandleCall(net, commitPath, func(ctx context.Context, _ member.ID, data []byte) (*ledger.Result, error) {
 		return c.propose(ctx, data)
+	})
+	peer.HandleCall(net, bookPath, func(_ context.Context, _ member.ID, want booking) (bool, error) {
+		return c.bookings.grant(want), nil
 	})
 	return c
 }
@@ -97,15 +102,17 @@ func (c *Client) commitAnySize(ctx context.Context, cmd ledger.Command, room Roo
 	for _, part := range parts {
 		size += len(part)
 	}
-	if refusal := room.refuse(cmd.Cost(size)); refusal != nil {
-		return refusal, nil
+	cost := cmd.Cost(size)
+	underWay, end := context.WithCancel(ctx)
+	defer end()
+	if refusal, err := c.book(underWay, name, cost, room); refusal != nil || err != nil {
+		return refusal, err
 	}
 	small := len(parts) == 1 && size <= ledger.MaxPiece
 	if small || cmd.Repeatable() {
 		return c.commitWhole(ctx, cmd)
 	}
 	// Saves and other changes take room meanwhile. What was sent may have taken all its own but that in the tables.
-	cost := cmd.Cost(size)
 	refuse := func(sent int) *ledger.Result { return room.refuse(cost - min(cost, 3*uint64(sent))) }
 	return c.commitStaged(ctx, name, cmd.Once, parts, refuse)
 }

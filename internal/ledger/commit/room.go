@@ -45,6 +45,10 @@ func (r Room) refuse(bytes uint64) *ledger.Result {
 	if fullest == member.None || bytes <= left {
 		return nil
 	}
+	return tooFull(bytes, left, fullest)
+}
+
+func tooFull(bytes, left uint64, fullest member.ID) *ledger.Result {
 	const mib = 1 << 20
 	return &ledger.Result{Refused: fmt.Sprintf("the disks are too full for this change: it needs %.1f MiB on each node, and %s can spare %.1f MiB. "+
 		`Make room with "wick catalog delete", or give the nodes more disk, and repeat it`, max(0.1, float64(bytes)/mib), fullest, float64(left)/mib)}
