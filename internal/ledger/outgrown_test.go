@@ -3,6 +3,7 @@ package ledger
 import (
 	"bytes"
 	"io"
+	"log/slog"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -77,6 +78,24 @@ func TestASnapshotThatDoesNotFitIsKeptInMemoryUntilItDoes(t *testing.T) {
 	require.NoError(t, onDisk(t, disk, "ledger").Close())
 	disk.freed.Store(false)
 	require.False(t, onDisk(t, disk, "ledger").InMemory(), "the lack of room is forgotten")
+}
+
+func TestASnapshotInMemoryOutlivesTheReturnToDisk(t *testing.T) {
+	disk, log := newTight(), slog.New(slog.DiscardHandler)
+	f, err := restoredAtTheNextStart(t, disk, maxInMemory)
+	require.NoError(t, err)
+	f.run(Command{Titles: catalogue(10)})
+	want, applied := f.content(), f.Applied()
+	require.ErrorIs(t, f.WriteBack(log), syscall.ENOSPC)
+
+	disk.freed.Store(true)
+	require.NoError(t, f.WriteBack(log))
+	require.NoError(t, f.Close())
+	disk.freed.Store(false) // the ledger has taken that room
+	f = onDisk(t, disk, "ledger")
+	require.False(t, f.InMemory())
+	require.Equal(t, applied, f.Applied())
+	require.Equal(t, want, f.content())
 }
 
 func TestASnapshotThatFitsNeitherTheDiskNorTheMemoryIsStillTaken(t *testing.T) {

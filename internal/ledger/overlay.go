@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"strings"
 	"sync/atomic"
 
@@ -50,11 +51,16 @@ func reportsFiles(disk vfs.FS, dir string, files uint64) bool {
 // hasRoom always tries the files, since a quota does not show in what the disk reports. It tries the bytes only if
 // the disk reports few, since it may keep more back for root, or count wrongly.
 func hasRoom(disk vfs.FS, dir string, need room) bool {
+	if isNoRoom(disk.MkdirAll(dir, 0o700)) { // a folder that is not there yet can't be measured
+		return false
+	}
 	if !takesFiles(disk, dir, need.files) {
 		return false
 	}
 	return reportsBytes(disk, dir, need.bytes) || takesBytes(disk, dir, need.bytes)
 }
+
+func isNoRoom(err error) bool { return errors.Is(err, unix.ENOSPC) || errors.Is(err, unix.EDQUOT) }
 
 func takesBytes(disk vfs.FS, dir string, bytes uint64) bool {
 	path := disk.PathJoin(dir, probeName)
@@ -66,13 +72,13 @@ func takesBytes(disk vfs.FS, dir string, bytes uint64) bool {
 	return errors.Join(err, file.Sync(), file.Close(), disk.Remove(path)) == nil
 }
 
-// takesFiles is false only for want of room. Any other failure, such as a folder that is not there yet, is the caller's to meet.
+// takesFiles is false only for want of room. Any other failure is the caller's to meet.
 func takesFiles(disk vfs.FS, dir string, files uint64) bool {
 	for i := range files {
 		path := disk.PathJoin(dir, fmt.Sprint(probeName, i))
 		file, err := disk.Create(path, vfs.WriteCategoryUnspecified)
 		if err != nil {
-			return reportsFiles(disk, dir, files) && !errors.Is(err, unix.ENOSPC) && !errors.Is(err, unix.EDQUOT)
+			return reportsFiles(disk, dir, files) && !isNoRoom(err)
 		}
 		_ = file.Close()                         // it is empty
 		defer func() { _ = disk.Remove(path) }() // the next probe replaces one that stays
@@ -88,11 +94,16 @@ type overlay struct {
 	dir    string
 	tables map[string]bool
 	wanted atomic.Uint64 // the room for a snapshot that the disk lacks
+
+	restored atomic.Bool // a snapshot has replaced all that the disk has
 }
 
 func newOverlay(disk vfs.FS, dir string) (*overlay, error) {
 	o := &overlay{MemFS: vfs.NewMem(), disk: disk, dir: dir, tables: map[string]bool{}}
 	names, err := disk.List(dir)
+	if errors.Is(err, fs.ErrNotExist) { // it had no room
+		err = nil
+	}
 	err = errors.Join(err, o.MkdirAll(dir, 0o700))
 	if err != nil {
 		return nil, err

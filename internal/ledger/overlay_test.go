@@ -28,7 +28,10 @@ func newFillable() *fillable {
 	return d
 }
 
-func (d *fillable) GetDiskUsage(string) (vfs.DiskUsage, error) {
+func (d *fillable) GetDiskUsage(dir string) (vfs.DiskUsage, error) {
+	if _, err := d.Stat(dir); err != nil {
+		return vfs.DiskUsage{}, err
+	}
 	if d.full.Load() {
 		return vfs.DiskUsage{}, nil
 	}
@@ -61,6 +64,17 @@ func TestALedgerOpensAndWorksOnAFullDisk(t *testing.T) {
 	f = onDisk(t, disk, "ledger")
 	require.False(t, f.InMemory())
 	require.Equal(t, before, f.content())
+}
+
+// A node makes one in place of a ledger that is damaged.
+func TestANewLedgerOpensOnAFullDisk(t *testing.T) {
+	disk := newFillable()
+	disk.full.Store(true)
+	f := onDisk(t, disk, "ledger").seeded()
+	require.True(t, f.InMemory())
+	require.False(t, f.MayReturnToDisk())
+	disk.full.Store(false)
+	require.True(t, f.MayReturnToDisk())
 }
 
 // The disk reports room, as it does when only its user's quota of inodes is used up.

@@ -195,6 +195,7 @@ func (l *Ledger) restore(r io.Reader, withRecords bool) (member.LogIndex, error)
 	}
 	if l.InMemory() {
 		l.overlay.wanted.Store(roomFor(in.bytes))
+		l.overlay.restored.Store(true)
 	}
 	l.reset(s)
 	l.announce(Change{Index: s.applied, Boots: true, Settings: true, Catalog: true, Deleted: true, Restored: true})

@@ -2,6 +2,8 @@ package node
 
 import (
 	"context"
+	"errors"
+	"syscall"
 	"time"
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
@@ -35,14 +37,22 @@ func (n *node) roomToGrow() (bytes uint64, fullest member.ID) {
 // awaitRoom restarts a node that started on a full disk, once its ledger can be kept there again.
 func (n *node) awaitRoom(ctx context.Context) {
 	for n.ledger.InMemory() && sleep.For(ctx, roomCheck) {
-		if n.ledger.MayReturnToDisk() {
-			n.awaitPermissionToStop(ctx)
-			if ctx.Err() == nil {
-				n.Log.Info("the disk has room for the ledger; starting again")
-				n.halt(ErrRestart)
-			}
-			return
+		if !n.ledger.MayReturnToDisk() {
+			continue
 		}
+		err := n.ledger.WriteBack(n.Log)
+		if err != nil {
+			n.Log.Error("could not store the ledger that is in memory", "error", err)
+		}
+		if errors.Is(err, syscall.ENOSPC) {
+			continue
+		}
+		n.awaitPermissionToStop(ctx)
+		if ctx.Err() == nil {
+			n.Log.Info("the disk has room for the ledger; starting again")
+			n.halt(ErrRestart)
+		}
+		return
 	}
 }
 
