@@ -17,4 +17,4 @@
 - **Rejected by reasoning:** Asking every node for room would let one disk that another program has filled stop all imports. The status 507 would have commands try every other node, so the refusal is a 409.
 - **Cost:** On full disks a large import is refused though it might just have fitted. A heartbeat has about 30 more bytes.
 - **What an independent test of the fix found:** It refused too much in three ways, which are mended. A returning disk's takedowns were refused if its file also had a staged title, so those merges are now exempt. A recovery's restore was told to delete titles, which a recovery forbids, so it has no bound. And with 32 nodes on a disk, the 4 MiB of each took the whole reserve, so that no edit ever fitted.
-- **Left:** Changes that are sent at once are each compared with the same figure, so together they can still fill the disks. That needs a booking of room at the coordinator. The reserve does not grow with the ledger or the number of nodes. A minority's disk can still be filled by a change that the majority has room for. Events for webhooks are not in the estimate.
+- **Left:** Changes that are sent at once have [an entry of their own](imports-at-once-used-up-the-reserve.md). The reserve does not grow with the ledger or the number of nodes. A minority's disk can still be filled by a change that the majority has room for. Events for webhooks are not in the estimate.
