@@ -59,6 +59,40 @@ func TestAReplyUnderWayOutlastsItsNodesReadiness(t *testing.T) {
 	})
 }
 
+// The node is a mock. It keeps its lease, and hands its request back once it has failed ten checks of its readiness.
+func TestARequestThatTheLastReadyNodeHandsBackGoesToOneWithALease(t *testing.T) {
+	var unready atomic.Bool
+	failedCheck := make(chan struct{})
+	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("X-Wick-Leased", "1")
+		switch {
+		case r.URL.Path == "/readyz" && unready.Load():
+			w.WriteHeader(http.StatusServiceUnavailable)
+			select {
+			case failedCheck <- struct{}{}:
+			default:
+			}
+		case r.Header.Get("X-Wick-Retries") != "":
+			unready.Store(true)
+			for range 10 {
+				select {
+				case <-failedCheck:
+				case <-r.Context().Done():
+					return
+				}
+			}
+			w.WriteHeader(http.StatusTooEarly)
+		}
+	}))
+	t.Cleanup(node.Close)
+	front := rig.FrontOf(t, node.URL)
+	rig.Await(t, "a request meets the node while it is ready", func() bool {
+		reply := front.Get(title + "master.m3u8")
+		require.Equal(t, ok, reply.Status, "%v %s", reply.Err, reply.Body)
+		return unready.Load()
+	})
+}
+
 // slowReader leaves most of a large reply with its sender until it is read.
 var slowReader = &http.Client{Transport: &http.Transport{DialContext: (&net.Dialer{Control: func(_, _ string, raw syscall.RawConn) error {
 	return raw.Control(func(fd uintptr) { _ = syscall.SetsockoptInt(int(fd), syscall.SOL_SOCKET, syscall.SO_RCVBUF, 128<<10) })
