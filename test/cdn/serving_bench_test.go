@@ -128,6 +128,7 @@ func newLibrary(b *testing.B, segments uint32) *library {
 	lib.cluster.Wick("warm", "t00001", "--wait")
 	for _, n := range lib.cluster.Nodes {
 		for _, c := range n.Copies() {
+			c.Key.Title = c.Key.Title.Base() // a copy is named by its track, and the viewers ask by the title's id
 			if _, linked := lib.sums[c.Key]; linked {
 				continue
 			}

@@ -160,7 +160,8 @@ func TestOneMoreMachineIsEnoughForAFullCluster(t *testing.T) {
 	file, err := os.ReadFile(filepath.Join(c.Dir, local.ClusterFileName))
 	require.NoError(t, err)
 	join, err := harness.Start(rig.Command(rig.Binary(t), "join", "--cluster", c.WriteFile("copy.cluster", string(file)), "--host", "newcomer",
-		"--address", "127.0.0.1", "--nodes", "1", "--slots", "16", "--prewarm", "off", "--port", fmt.Sprint(rig.Ports(t)), "--data", t.TempDir()), filepath.Join(c.Dir, "logs", "join.log"))
+		"--address", "127.0.0.1", "--nodes", "1", "--slots", "16", "--prewarm", "off", "--port", fmt.Sprint(rig.Ports(t)), "--data", filepath.Join(filepath.Dir(c.Dir), "newcomer")),
+		filepath.Join(c.Dir, "logs", "join.log"))
 	require.NoError(t, err)
 	t.Cleanup(func() {
 		_ = join.Signal(os.Interrupt)
