@@ -48,13 +48,10 @@ func inherit(fd int) *os.File {
 	return os.NewFile(uintptr(fd), "inherited file")
 }
 
-// bequeathConnections gives the variable by which the next process finds these connections.
-func bequeathConnections(connections []origin.Unfinished, dir string) (variable string, err error) {
-	file, err := os.CreateTemp(dir, "connections-")
+// bequeathConnections gives the variable by which the next process finds these connections. Their list needs no disk.
+func bequeathConnections(connections []origin.Unfinished) (variable string, err error) {
+	file, err := origin.CreateInMemory()
 	if err != nil {
-		return "", err
-	}
-	if err := os.Remove(file.Name()); err != nil {
 		return "", err
 	}
 	var list []listedConnection

@@ -102,7 +102,6 @@ type successor struct {
 	port    socket
 
 	connections []origin.Unfinished
-	scratch     string // a folder for their list
 }
 
 func (s *successor) TakesConnections() bool {
@@ -111,8 +110,8 @@ func (s *successor) TakesConnections() bool {
 	return exec.CommandContext(ctx, s.program, inheritsCommandName).Run() == nil
 }
 
-func (s *successor) Inherit(connections []origin.Unfinished, dir string) {
-	s.connections, s.scratch = connections, dir
+func (s *successor) Inherit(connections []origin.Unfinished) {
+	s.connections = connections
 	child.Abandon() // nobody is answered from now until the restart
 }
 
@@ -120,7 +119,7 @@ func (s *successor) Inherit(connections []origin.Unfinished, dir string) {
 func (s *successor) execute() error {
 	environment := os.Environ()
 	if len(s.connections) > 0 {
-		connections, err := bequeathConnections(s.connections, s.scratch)
+		connections, err := bequeathConnections(s.connections)
 		if err == nil { // or else their clients connect again, which is better than no node
 			environment = append(environment, connections)
 		}

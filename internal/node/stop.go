@@ -37,8 +37,8 @@ var ErrRestart = errors.New("asked to restart")
 type Successor interface {
 	// TakesConnections reports whether its program can go on with this one's connections. An older release can't.
 	TakesConnections() bool
-	// Inherit gives it those, and a folder that has room for their list.
-	Inherit(connections []origin.Unfinished, dir string)
+	// Inherit gives it those.
+	Inherit(connections []origin.Unfinished)
 }
 
 // halt has Run stop the node for a reason, unless it has one already.
@@ -71,10 +71,9 @@ func (n *node) handOver(server *origin.Server) {
 	defer cancel()
 	server.AwaitChanges(changes)
 
-	rests := n.roomForRests()
-	left := server.HandOver(rests, n.closePort)
+	left := server.HandOver(n.roomForRests(), n.closePort)
 	n.Log.Info("handing over", "connections", len(left))
-	n.Successor.Inherit(left, rests.Dir)
+	n.Successor.Inherit(left)
 }
 
 // roomForRests prefers the node's folder to the system's temporary one, unless it is short of room.

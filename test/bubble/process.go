@@ -242,5 +242,5 @@ func (s system) RunWorker(ctx context.Context, cfg work.Config) error {
 // takesNothing has a node finish its replies before a restart, since only the kernel's sockets can be handed over.
 type takesNothing struct{}
 
-func (takesNothing) TakesConnections() bool              { return false }
-func (takesNothing) Inherit([]origin.Unfinished, string) {}
+func (takesNothing) TakesConnections() bool      { return false }
+func (takesNothing) Inherit([]origin.Unfinished) {}

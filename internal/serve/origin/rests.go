@@ -72,7 +72,7 @@ func (e *handover) moveToMemory(r *rest) error {
 	if !e.memory.take(r.size) {
 		return errNoRestRoom
 	}
-	file, err := createInMemory()
+	file, err := CreateInMemory()
 	if err != nil {
 		return err
 	}

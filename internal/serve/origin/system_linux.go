@@ -49,8 +49,8 @@ func createUnnamed(dir string) (*os.File, error) {
 	return createAndUnlink(dir)
 }
 
-// createInMemory gives a file that needs no disk, and can pass to the next program.
-func createInMemory() (*os.File, error) {
+// CreateInMemory gives a file that needs no disk, and can pass to the next program.
+func CreateInMemory() (*os.File, error) {
 	fd, err := unix.MemfdCreate("rest", unix.MFD_CLOEXEC)
 	if err != nil {
 		return nil, err

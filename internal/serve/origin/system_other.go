@@ -18,7 +18,8 @@ func sinceLastData(*net.TCPConn) time.Duration { return 0 }
 
 func createUnnamed(dir string) (*os.File, error) { return createAndUnlink(dir) }
 
-func createInMemory() (*os.File, error) { return createAndUnlink(os.TempDir()) }
+// CreateInMemory gives a file that can pass to the next program. Only Linux has one that needs no disk.
+func CreateInMemory() (*os.File, error) { return createAndUnlink(os.TempDir()) }
 
 const sendsDirectly = false
 
