@@ -94,3 +94,18 @@ func TestASegmentThatHasLostItsCopiesIsNotCalledSavedOrWarm(t *testing.T) {
 		assert.Equal(t, "cold", reply.Header.Get("X-Wick-Start"), "it had no copy")
 	})
 }
+
+func TestASegmentWhoseHoldersAreDeadIsNotAmongItsTitlesSavedOnes(t *testing.T) {
+	if rig.Simulates(t, TestASegmentWhoseHoldersAreDeadIsNotAmongItsTitlesSavedOnes) {
+		return
+	}
+	c := rig.Up(t, rig.Options{Nodes: 5, Catalog: "id,duration\nfilm,8\n", BytesScale: rig.PackScale})
+	c.Wick("warm", "film", "--wait")
+	dead := c.Nodes[0].Holders(media.Key{Title: "film"})
+	rig.Kill(dead...)
+	n, _ := c.Coordinator(c.Except(dead...)...)
+	rig.Await(t, "the holders are seen to be down", func() bool { return n.Status().NodesUp == 3 })
+	described, err := n.API.Title(t.Context(), "film")
+	require.NoError(t, err)
+	known.Bug(t, "is not less than", func(t require.TestingT) { require.Less(t, described.SavedSegments, 2*len(media.Ladder)) })
+}
