@@ -63,6 +63,9 @@ type File struct {
 	Source Source `cbor:"2,keyasint"`
 	// Added says that an operator added the file. An import found any other beside the title's source.
 	Added bool `cbor:"3,keyasint,omitempty"`
+	// FormerPath is set if the file counts as added only because a new master left it behind. It is the Origin's Path
+	// that it had beside its own master.
+	FormerPath string `cbor:"4,keyasint,omitempty"`
 }
 
 // StandIn is the profile of the stand-in encoder.

@@ -39,6 +39,8 @@ type finding struct {
 	deleted []string
 	// leftBehind has a probe of each of those that a new master lacks, and that can still be read.
 	leftBehind []media.Plan
+	// stale has the locations of those that an earlier master left behind, and that have changed or gone since.
+	stale []string
 	// answers say which new tracks to take, and notesIfSame what stays out of a title that gets no new revision.
 	answers     revise.Answers
 	notesIfSame []string
@@ -210,10 +212,11 @@ func (r *Import) lookAtFile(ctx context.Context, f *finding) error {
 	if err := r.probe(ctx, f, options); err != nil || f.passed != nil {
 		return err
 	}
-	f.deleted = r.findDeleted(ctx, f, old)
 	if err := r.follow(ctx, f, old, files.Revisions); err != nil {
 		return err
 	}
+	f.stale = r.findStale(ctx, f, old)
+	f.deleted = r.findDeleted(ctx, f, old)
 	f.answers = r.answersFor(f.Row)
 	probesAgain := r.Reencode || f.redoesFiles(old)
 	if old != nil && probesAgain {
@@ -221,7 +224,8 @@ func (r *Import) lookAtFile(ctx context.Context, f *finding) error {
 			return err
 		}
 	}
-	if old != nil && f.same == nil {
+	mayLoseFiles := f.same == nil || len(f.stale) > 0
+	if old != nil && mayLoseFiles {
 		r.probeLeftBehind(ctx, f, old)
 	}
 	if probesAgain || f.same == nil || f.relaid || f.reprofiled || f.reprepared {

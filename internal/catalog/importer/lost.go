@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/wick-cluster/wick/internal/catalog/revise"
+	"github.com/wick-cluster/wick/internal/encode"
 	"github.com/wick-cluster/wick/internal/media"
 	"github.com/wick-cluster/wick/internal/source"
 )
@@ -20,12 +21,26 @@ func (r *Import) findDeleted(ctx context.Context, f *finding, old *media.Title) 
 		return nil
 	}
 	found := revise.FilesBeside(f.plan)
-	for _, location := range revise.FilesBeside(&old.Plan) {
+	for _, location := range slices.Concat(revise.FilesBeside(&old.Plan), f.stale) {
 		if !slices.Contains(found, location) && source.Gone(r.Sources.Glance(ctx, location, nil)) {
 			deleted = append(deleted, location)
 		}
 	}
 	return deleted
+}
+
+// findStale lists the files that an earlier master left behind, and that no location has any longer. A store that is
+// down proves nothing.
+func (r *Import) findStale(ctx context.Context, f *finding, old *media.Title) (stale []string) {
+	if old == nil || r.onlyProfile {
+		return nil
+	}
+	for _, file := range filesOf([]*media.Title{old}) {
+		if file.isLeftBehind && isAny(r.checkFile(ctx, f, file), encode.ErrSource, source.ErrChanged) {
+			stale = append(stale, file.Location)
+		}
+	}
+	return stale
 }
 
 // probeLeftBehind plans the sidecars and dubs that a new master lacks, where they lie. One that fails refuses the row later,

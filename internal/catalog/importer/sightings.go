@@ -135,11 +135,12 @@ func Relocate(plan *media.Plan, living []*media.Title, isStaged bool) []ledger.R
 // knownFile is one file of a title.
 type knownFile struct {
 	*media.Source
-	name     media.TitleID // by which a relocation names it
-	revision *media.Title  // the first that was found to have it
-	track    media.Rendition
-	isDub    bool // an import found it beside the master
-	isAdded  bool
+	name         media.TitleID // by which a relocation names it
+	revision     *media.Title  // the first that was found to have it
+	track        media.Rendition
+	isDub        bool // an import found it beside the master
+	isAdded      bool
+	isLeftBehind bool // by an earlier master, beside which an import found it
 }
 
 func (f knownFile) isMaster() bool { return f.Source == f.revision.Plan.Source }
@@ -153,6 +154,7 @@ func filesOf(revisions []*media.Title) (files []knownFile) {
 			if track.File > 0 {
 				further := &revision.Plan.Files[track.File-1]
 				file.Source, file.name, file.isAdded = &further.Source, revision.NameOf(&track), further.Added
+				file.isLeftBehind = further.FormerPath != ""
 				file.isDub = !further.Added && track.Rendition.Kind() == media.Audio
 			}
 			if file.Source != nil && !slices.ContainsFunc(files, func(f knownFile) bool { return f.SameRecord(file.Source) }) {

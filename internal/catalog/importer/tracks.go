@@ -63,7 +63,7 @@ func (r *Import) answersFor(row *catalog.Row) revise.Answers {
 
 // evidence says how the row's source, which was probed, compares with the title's.
 func (f *finding) evidence(old *media.Title, reencode bool) revise.Evidence {
-	known := revise.Evidence{Reencode: reencode, Added: f.added, Answers: f.answers, Deleted: f.deleted, LeftBehind: f.leftBehind}
+	known := revise.Evidence{Reencode: reencode, Added: f.added, Answers: f.answers, Deleted: f.deleted, Stale: f.stale, LeftBehind: f.leftBehind}
 	if f.comparedTo == old.ID {
 		known.SameMaster, known.SameSidecars = f.same != nil && !f.relaid, f.sameSidecars
 	} else { // another import has made this revision meanwhile

@@ -36,7 +36,7 @@ func Add(old *media.Title, probed *media.Plan, given Labels, answers Answers) (a
 		earlier = slices.DeleteFunc(slices.Clone(l.tracks), func(e entry) bool { return e.file != file })
 	} else {
 		earlier = l.importedFrom(probed, given)
-		isListed = len(earlier) > 0 && l.isUpToDate(earlier, probed)
+		isListed = len(earlier) > 0 && !earlier[0].isAdded() && l.isUpToDate(earlier, probed)
 	}
 	file := &media.File{Build: probed.Build, Source: *probed.Source, Added: true}
 	var found []entry
@@ -194,7 +194,7 @@ func needsBetterDefault(plan *media.Plan) bool {
 
 // importedFrom gives the tracks that an import made of the probed file, which it knows by its place or else by its content.
 func (l *list) importedFrom(probed *media.Plan, given Labels) []entry {
-	imported := slices.DeleteFunc(slices.Clone(l.tracks), func(e entry) bool { return !l.isBeside(e) })
+	imported := slices.DeleteFunc(slices.Clone(l.tracks), func(e entry) bool { return !l.isBeside(e) && !e.isLeftBehind() })
 	language := probed.Listed[0].Language
 	assign(&language, given.Language)
 	at := slices.IndexFunc(imported, func(e entry) bool {
@@ -238,7 +238,7 @@ func HasAdded(title *media.Title, probed *media.Plan) bool {
 func Overwritten(title *media.Title, probed *media.Plan) (notes []string) {
 	place := source.Redact(probed.Source.Location)
 	for _, e := range listOf(title).tracks {
-		isFromThere := e.isAdded() && source.Redact(e.file.Source.Location) == place
+		isFromThere := e.isAdded() && !e.isLeftBehind() && source.Redact(e.file.Source.Location) == place
 		if isFromThere && !e.wasAddedFrom(probed.Source) {
 			notes = append(notes, fmt.Sprintf("Track %s has what this file held before, and may no longer play. Remove it if the new track replaces it.", e.Rendition))
 		}

@@ -71,7 +71,7 @@ func (l *list) replanAdded(probes []media.Plan) error {
 				old.Rendition, fileName(&old.file.Source))
 		}
 		if replanned[old.file] == nil {
-			replanned[old.file] = &media.File{Build: found.base.Build, Source: *found.base.Source, Added: true}
+			replanned[old.file] = &media.File{Build: found.base.Build, Source: *found.base.Source, Added: true, FormerPath: old.file.FormerPath}
 		}
 		next := entry{Track: found.tracks[at].Track, file: replanned[old.file]}
 		next.Nth = uint8(next.InRecipe().Number() + 1)

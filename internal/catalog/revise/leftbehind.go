@@ -9,13 +9,29 @@ import (
 )
 
 // A corrected master often comes alone, in another folder or under another name. The sidecars and dubs that it leaves
-// behind go on as added tracks, on the same terms as those: the film must keep its length.
+// behind go on as added tracks, on the same terms as those: the film must keep its length. Nobody asked for that,
+// so they are still corrected and checked as they were beside their master, and are known by the name they had there.
+
+func (e entry) isLeftBehind() bool { return e.file != nil && e.file.FormerPath != "" }
+
+func (r *replacement) isStale(e entry) bool {
+	return e.isLeftBehind() && slices.Contains(r.stale, e.file.Source.Location)
+}
+
+// liesBeside also holds for a file that was left behind, once a master has come back to it.
+func (l *list) liesBeside(e entry) bool {
+	isBack := e.isLeftBehind() && source.FromMaster(l.master(), e.file.Source.Location) == e.file.FormerPath
+	return isBack || l.isBeside(e)
+}
 
 // mayKeep reports whether a lost track's file could serve from where it lies. If the same master has only moved, its
 // operator is about to erase the old place. If the master has not moved, the probe has passed over the file.
+// A file that was left behind earlier, and has changed since, may serve as its own correction.
 func (r *replacement) mayKeep(c choice) bool {
 	isCorrection := r.was.master() != r.onDisk.master() && !r.sameMaster
-	return isCorrection && r.addedFit && r.was.isBeside(c.entry)
+	isLeftNow := isCorrection && r.was.isBeside(c.entry)
+	mayServe := isLeftNow || r.isStale(c.entry)
+	return mayServe && r.addedFit
 }
 
 // keepLeftBehind lists the lost tracks that new probes of their files still have. The notes name those files.
@@ -29,11 +45,15 @@ func (r *replacement) keepLeftBehind(lost []choice, probes []media.Plan) (notes 
 			if !isLost {
 				continue
 			}
+			file.FormerPath = r.was.originOf(old).Path
 			next.Nth = uint8(next.InRecipe().Number() + 1)
 			next.Rendition, next.Labelled, next.OwnTag = old.Rendition, true, new(ownTag(old.Track))
 			labelsOf(old.Track).putOn(&next.Track)
 			r.next.tracks = append(r.next.tracks, next)
 			note := fmt.Sprintf("Kept %q, which the new master lacks, as an added file: keep it where it is.", source.Redact(file.Source.Location))
+			if r.isStale(old) {
+				note = fmt.Sprintf("Took %q again, since it has changed.", source.Redact(file.Source.Location))
+			}
 			if !slices.Contains(notes, note) {
 				notes = append(notes, note)
 			}
@@ -46,7 +66,8 @@ func (r *replacement) keepLeftBehind(lost []choice, probes []media.Plan) (notes 
 func (r *replacement) formerSelf(next entry, lost []choice) (entry, bool) {
 	now := r.next.originOf(next)
 	for _, old := range r.was.tracks {
-		if !r.was.isBeside(old) || r.was.locationOf(old) != next.file.Source.Location {
+		mayServe := r.was.isBeside(old) || r.isStale(old)
+		if !mayServe || r.was.locationOf(old) != next.file.Source.Location {
 			continue
 		}
 		was := r.was.originOf(old)
@@ -54,7 +75,11 @@ func (r *replacement) formerSelf(next entry, lost []choice) (entry, bool) {
 			return r.mayKeep(c) && c.origin.Format == media.Plain && c.origin.Path == was.Path && c.origin.Streams == was.Streams
 		})
 		sameTrack := was.Kind == now.Kind && was.Streams == now.Streams && was.Format == now.Format
-		if isLost && sameTrack && r.playsAlike(old, next, was.Content == now.Content) {
+		if !isLost || !sameTrack {
+			continue
+		}
+		isCorrected := r.isStale(old) && was.Alone && now.Alone
+		if isCorrected || r.playsAlike(old, next, was.Content == now.Content) {
 			return old, true
 		}
 	}

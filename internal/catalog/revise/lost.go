@@ -118,10 +118,13 @@ func (r *replacement) checkLosses(d *delivery, known Evidence) (notes []string, 
 	for _, c := range r.lost() {
 		// The new master counts, so that an old answer fits no later delivery. A 5.1 has the code of its stereo, and goes with that.
 		sum := sha256.Sum256(fmt.Appendf(nil, "%q %q %d %q %q %q", d.title, contentOf(r.onDisk.base.Source), c.origin.Kind, c.origin.Path, c.origin.Content, c.origin.Streams))
+		if c.isLeftBehind() { // so that it is named by where it lies
+			c.origin.Path = source.FromMaster(r.was.master(), c.file.Source.Location)
+		}
 		code, name := codeEncoding.EncodeToString(sum[:5]), fmt.Sprintf("%s (%s)", c.Rendition, r.was.describe(c.origin))
 		switch {
 		case slices.Contains(codes, code):
-		case r.was.isBeside(c.entry) && slices.Contains(known.Deleted, r.was.locationOf(c.entry)):
+		case r.was.liesBeside(c.entry) && slices.Contains(known.Deleted, r.was.locationOf(c.entry)):
 			notes = append(notes, fmt.Sprintf("Track %s is left out: its file has been deleted.", name))
 		case slices.Contains(known.Answers.Leave, code):
 			notes = append(notes, fmt.Sprintf("Track %s is left out, as you asked.", name))
@@ -145,6 +148,8 @@ func (r *replacement) whyLost(c choice) string {
 	switch {
 	case c.isAdded() && !r.addedFit:
 		return "the film's length has changed, so leave it, and add it again if it still fits"
+	case r.isStale(c.entry):
+		return "its file has changed or gone, so put that back"
 	case location == "":
 		return "the new master has no such track"
 	case !media.IsListable(r.onDisk.master()):

@@ -24,6 +24,9 @@ func (l *list) originOf(e entry) media.Origin {
 	if location != "" {
 		o.Path = source.FromMaster(l.master(), location)
 	}
+	if e.isLeftBehind() {
+		o.Path = e.file.FormerPath
+	}
 	switch {
 	case r == nil:
 		o.Streams = e.InRecipe().String()

@@ -28,6 +28,8 @@ type Evidence struct {
 	LeftBehind []media.Plan
 	// Deleted has the locations of the files that an operator has deleted from beside the master.
 	Deleted []string
+	// Stale has the locations of the files that an earlier master left behind, and that have changed or gone since.
+	Stale []string
 
 	takesNoFiles bool // the caller keeps the files beside the master as they were, so nothing is asked of those
 	// removedBeforeDeletion has kinds of which any track may be a removed one.
@@ -41,7 +43,7 @@ type Evidence struct {
 // the files that an operator added, as long as the film keeps its length.
 func Replace(old *media.Title, probed media.Plan, known Evidence) (_ media.Plan, notes []string, _ error) {
 	was, found := listOf(old), listOfPlan(&probed)
-	r := replacement{was: was, found: found, onDisk: listOfPlan(&probed), next: &list{base: probed}, addedFit: addedStillFit(old, &probed)}
+	r := replacement{was: was, found: found, onDisk: listOfPlan(&probed), next: &list{base: probed}, addedFit: addedStillFit(old, &probed), stale: known.Stale}
 	r.sameMaster = known.SameMaster || sameDigest(old.Plan.Source, probed.Source)
 	r.keepsNames = !known.Reencode && sameGrid(&old.Plan, &probed)
 	had, asked := recipe.OptionsOf(&old.Plan), recipe.OptionsOf(&probed)
@@ -62,6 +64,9 @@ func Replace(old *media.Title, probed media.Plan, known Evidence) (_ media.Plan,
 	for _, e := range d.earlier {
 		if keepsMaster && e.origin.Path == "" {
 			e.isFound = true
+		}
+		if r.isStale(e.entry) { // it is corrected or lost, and its labels are not asked about
+			e.stays, e.isFound = false, true
 		}
 	}
 	if err := d.settle(known.Answers); err != nil {
@@ -196,9 +201,10 @@ type replacement struct {
 	was, found, next *list
 	onDisk           *list // found, with the tracks that are not wanted
 	keepsNames       bool
-	sameMaster       bool // perhaps with another layout
-	keepsFiles       bool // further files are trimmed and encoded as before
-	addedFit         bool // the film has kept its length
+	sameMaster       bool     // perhaps with another layout
+	keepsFiles       bool     // further files are trimmed and encoded as before
+	addedFit         bool     // the film has kept its length
+	stale            []string // see Evidence
 }
 
 // keepsFileOf reports whether a found track's file goes on with its old recipe, which a newer encoder may part differently.
@@ -294,7 +300,7 @@ func fileName(s *media.Source) string { return path.Base(source.Redact(s.Locatio
 // keepAdded goes on with the tracks that an operator added, if they still fit.
 func (r *replacement) keepAdded() {
 	for _, e := range r.was.tracks {
-		if !e.isAdded() || !r.addedFit || r.onDisk.corrects(r.was.originOf(e)) {
+		if !e.isAdded() || !r.addedFit || r.isStale(e) || r.onDisk.corrects(r.was.originOf(e)) {
 			continue
 		}
 		if !r.keepsNames {

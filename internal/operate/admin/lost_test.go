@@ -115,6 +115,92 @@ func TestACorrectedMasterKeepsTheFilesThatItLeavesBehind(t *testing.T) {
 	}
 }
 
+// leaveBehind gives title a, whose sidecar and dub lie in /films, a corrected master that comes alone.
+func leaveBehind(t *testing.T) (_ *shelf, row string) {
+	s := newShelf(t, map[string]string{"/films/a.mp4": "film", "/films/a.de.wav": "dub", "/films/a.en.srt": "text", "/incoming/v2.mp4": "corrected"})
+	s.must(api.Catalog{}, sourceRow("a", "/films/a.mp4"))
+	row = sourceRow("a", "/incoming/v2.mp4")
+	s.must(api.Catalog{Replace: true}, row)
+	require.Equal(t, 1, s.must(api.Catalog{}, row).Unchanged)
+	require.Zero(t, s.must(api.Catalog{Replace: true}, row).Replaced)
+	return s, row
+}
+
+// requirePlays checks title a's newest revision. An older one can't play a file that has been overwritten.
+func (s *shelf) requirePlays() {
+	s.t.Helper()
+	newest := s.filesOf("a").Revisions[0]
+	for _, track := range newest.Plan.Listed {
+		require.True(s.t, s.canMake(newest.NameOf(&track), track.Rendition), track.Rendition)
+	}
+}
+
+var leftEndings = []string{".de.wav", ".en.srt"}
+
+func TestAFileThatWasLeftBehindIsCorrectedWhereItLies(t *testing.T) {
+	for _, ending := range leftEndings {
+		s, row := leaveBehind(t)
+		s.must(api.Catalog{Replace: true, Reencode: true}, row)
+		for _, text := range []string{"mended", "mended again"} {
+			s.files["/films/a"+ending] = text
+			_, err := s.try(api.Catalog{}, row)
+			requireRefusal(t, err, http.StatusConflict, "make a new revision with --replace")
+			require.Equal(t, 1, s.must(api.Catalog{Replace: true}, row).Replaced)
+			require.Equal(t, leftEndings, s.endings())
+			s.requirePlays()
+			require.Equal(t, 1, s.must(api.Catalog{}, row).Unchanged)
+		}
+
+		s.files["/films/a"+ending] = "added"
+		_, err := s.client.AddTrack(t.Context(), "a", api.NewTrack{Source: "/films/a" + ending, TrackLabels: api.TrackLabels{Language: new(ending[1:3])}})
+		require.NoError(t, err)
+		require.Equal(t, leftEndings, s.endings())
+		s.requirePlays()
+	}
+}
+
+func TestAFileThatWasLeftBehindGivesWayToItsCorrection(t *testing.T) {
+	for _, ending := range leftEndings {
+		s, row := leaveBehind(t)
+		s.files["/incoming/v2"+ending] = "mended"
+		require.Equal(t, 1, s.must(api.Catalog{Replace: true}, row).Replaced)
+		require.Equal(t, leftEndings, s.endings())
+		delete(s.files, "/films/a"+ending)
+		s.requirePlays()
+	}
+}
+
+func TestAFileThatWasLeftBehindMayFollowItsMaster(t *testing.T) {
+	for _, ending := range leftEndings {
+		s, row := leaveBehind(t)
+		s.rename("/films/a"+ending, "/incoming/v2"+ending)
+		s.must(api.Catalog{Replace: true}, row)
+		require.Equal(t, leftEndings, s.endings())
+		s.requirePlays()
+		require.Equal(t, 1, s.must(api.Catalog{}, row).Unchanged)
+	}
+}
+
+func TestToDeleteAFileThatWasLeftBehindIsToAskOnlyBesideTheMaster(t *testing.T) {
+	for _, ending := range leftEndings {
+		s, row := leaveBehind(t)
+		delete(s.files, "/films/a"+ending)
+		_, err := s.try(api.Catalog{Replace: true}, row)
+		requireRefusal(t, err, http.StatusConflict, "/films/a"+ending)
+		s.mustLosing(api.Catalog{Replace: true}, row)
+		require.NotContains(t, s.endings(), ending)
+
+		s, _ = leaveBehind(t)
+		s.rename("/incoming/v2.mp4", "/films/a.mp4")
+		row = sourceRow("a", "/films/a.mp4")
+		s.must(api.Catalog{Replace: true}, row)
+		delete(s.files, "/films/a"+ending)
+		require.Contains(t, fmt.Sprint(s.must(api.Catalog{Replace: true}, row).Taken), "its file has been deleted")
+		require.Len(t, s.endings(), 1)
+		require.NotContains(t, s.endings(), ending)
+	}
+}
+
 func TestAStandInOfAnotherLengthLosesNoAddedTrack(t *testing.T) {
 	s := newShelf(t, map[string]string{"/late/a.wav": "dub"})
 	s.must(api.Catalog{}, "id,duration\na,60\n")

@@ -8,4 +8,4 @@
 - **The exception:** The released manual says to delete a sidecar and import with `--replace`. That still works, if the master has not moved and the store says that the file is gone. The import names the track.
 - **What failed:** The first fix only refused. That stopped the manual's own example, and every script like it, for any title with a sidecar. So files that a corrected master leaves behind now go on as added tracks, if the film keeps its length and they are unchanged (`revise/leftbehind.go`). A master that only moves is still refused without them, since its old folder is about to be erased.
 - **Tests:** `TestNoTrackLeavesATitleUnasked` draws moves, edits and deletions. `TestANewMasterLosesNoMixUnasked` has the pairing, and `TestACorrectedMasterKeepsTheFilesThatItLeavesBehind` the example. Older tests whose deliveries drop tracks now answer the refusal.
-- **Cost:** A script that replaces a master with a poorer one needs `--leave`. A kept file is read once more, and must stay where it is. If a corrected version is later put beside the new master, the title has both until one is removed.
+- **Cost:** A script that replaces a master with a poorer one needs `--leave`. A kept file is read once more, and must stay where it is.
