@@ -113,3 +113,64 @@ func TestARemovalThatTheDisksHaveNoRoomForSaysSo(t *testing.T) {
 	free()
 	c.Wick("remove", leaver.ID)
 }
+
+// recoverWithLoss runs the command that gives up whatever only the lost folders had.
+func recoverWithLoss(t *testing.T, c *rig.Cluster) {
+	for _, n := range c.Nodes {
+		rig.Await(t, n.ID+" answers", func() bool { return n.Get("/readyz").Err == nil })
+	}
+	require.Contains(t, c.Operate("recover", "--accept-loss"), "The cluster is recovered")
+}
+
+func TestTheOnlySurvivorKeepsWhatItCopiedOnAFullDisk(t *testing.T) {
+	rig.Parallel(t)
+	c := rig.Up(t, rig.Options{Nodes: 3, Catalog: rig.Titles(2, 8)})
+	lost, survivor := c.Nodes[:2], c.Nodes[2]
+	disk := c.MountDisksOf("512M")[survivor]
+	rig.Kill(survivor)
+	c.Coordinator(lost...)
+	outrunLog(t, c, lost)
+	free := disk.Fill(0)
+	survivor.Start()
+	rig.Await(t, "it is ready on its full disk", survivor.Ready)
+	starts := func() int { return strings.Count(survivor.Log(), `"msg":"started"`) }
+	before := starts()
+
+	rig.Kill(lost...)
+	free()
+	rig.Await(t, "it has restarted", func() bool { return starts() > before })
+	for _, n := range lost {
+		rig.Run(t, "find", n.Data, "-mindepth", "1", "-delete")
+		n.Start()
+	}
+	recoverWithLoss(t, c)
+	c.Operate("recover", "--no-backup")
+	rig.Await(t, "it is ready", survivor.Ready)
+	_, err := survivor.API.Title(t.Context(), "named7999")
+	require.NoError(t, err)
+}
+
+func TestTheRestoreThatARecoveryWaitsForIsNotRefusedForRoom(t *testing.T) {
+	rig.Parallel(t)
+	c := rig.Up(t, rig.Options{Nodes: 3, Catalog: rig.Titles(2, 8)})
+	disks := c.MountDisksOf("1000M")
+	c.Save(2)
+	backup := filepath.Join(t.TempDir(), "backup")
+	c.Wick("ledger", "backup", backup)
+	rig.Kill(c.Nodes...)
+	for _, n := range c.Nodes {
+		rig.Run(t, "rm", "-r", filepath.Join(n.Data, "raft"), filepath.Join(n.Data, "ledger"))
+		disks[n].Fill(22 << 20) // less than the half of the reserve that no import may take
+		n.Start()
+	}
+	recoverWithLoss(t, c)
+	for _, n := range c.Nodes {
+		rig.Await(t, n.ID+" has described its disk", func() bool { return c.Nodes[0].Sees(n).NoRepair })
+	}
+	rig.Await(t, "the coordinator knows that the disks are full", func() bool {
+		return strings.Contains(c.Operate("status"), "and 0 can")
+	})
+	c.Operate("ledger", "restore", backup)
+	_, err := c.Nodes[0].API.Title(t.Context(), "t00001")
+	require.NoError(t, err)
+}

@@ -13,7 +13,7 @@
   | new, with names | 200,000 | 80 | 731 | 671 |
   | new names | 200,000 | 80 | 345 | 197 |
   | new, with long names | 20,000 | 611 | 3,150 | 1,865 |
-- **Test:** `TestAnImportThatWouldFillTheDisksIsRefusedAndADeletionIsNot`, `TestWithNoRoomOnlyWhatFreesSomeOrEndsAccessIsSent`, `TestALargeChangeIsDroppedIfItsRoomGoesMeanwhile`, `TestLedgersMayGrowAsFarAsAMajorityHasRoom`.
+- **Test:** `TestAnImportThatWouldFillTheDisksIsRefusedAndADeletionIsNot`, `TestWithNoRoomOnlyWhatFreesSomeOrEndsAccessIsSent`, `TestALargeChangeIsDroppedIfItsRoomGoesMeanwhile`, `TestLedgersMayGrowAsFarAsAMajorityHasRoom`, `TestTheRestoreThatARecoveryWaitsForIsNotRefusedForRoom`.
 - **Rejected by reasoning:** Asking every node for room would let one disk that another program has filled stop all imports. The status 507 would have commands try every other node, so the refusal is a 409.
 - **Cost:** On full disks a large import is refused though it might just have fitted. A heartbeat has about 30 more bytes.
 - **What an independent test of the fix found:** It refused too much in three ways, which are mended. A returning disk's takedowns were refused if its file also had a staged title, so those merges are now exempt. A recovery's restore was told to delete titles, which a recovery forbids, so it has no bound. And with 32 nodes on a disk, the 4 MiB of each took the whole reserve, so that no edit ever fitted.
