@@ -61,6 +61,19 @@ func TestEachWatcherIsLedToTheCorrectionOfItsOwnFile(t *testing.T) {
 	}
 }
 
+func TestNoWatcherIsLedToAnotherLanguageFromAReusedPath(t *testing.T) {
+	rig.Parallel(t)
+	upload := filepath.Join(t.TempDir(), "upload.srt")
+	c := rig.Up(t, rig.Options{Slots: 2, Catalog: "id,source\nfilm," + put(t, filepath.Join(t.TempDir(), "film.mp4"), film(t, 3)) + "\n"})
+	c.Wick("catalog", "track", "add", "film", subtitles(t, upload, "Good day"), "--language", "en")
+	watched := c.Nodes[0].URL + path.Dir(openings(t, c.Nodes[0])["subtitles1"])
+	c.Wick("catalog", "track", "remove", "film", "subtitles1")
+	c.Wick("catalog", "track", "add", "film", subtitles(t, upload, "Bonjour"), "--language", "fr")
+	reply := rig.Download(t.Context(), watched+"/0.vtt")
+	require.NoError(t, reply.Err)
+	require.NotContains(t, string(reply.Body), "Bonjour")
+}
+
 func TestSubtitlesPlayBetweenTheirEditAndItsImport(t *testing.T) {
 	rig.Parallel(t)
 	_, _, watched := mendSubtitles(t)

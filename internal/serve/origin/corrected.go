@@ -38,8 +38,8 @@ func (x *exchange) correctedSegment(key media.Key) string {
 	return to
 }
 
-// correctionOf finds the track that a later plan has made anew from an old one's file. Labels prove nothing: two files
-// may have the same, and an operator may change them.
+// correctionOf finds the track that a later plan has made anew from an old one's file. Equal labels prove nothing,
+// since two files may have the same. But another language shows that the path has been used for other subtitles.
 func correctionOf(old *media.Track, was, now *media.Plan) (_ media.Track, isFound bool) {
 	before, hasFile := textOf(old, was)
 	for _, track := range now.Listed {
@@ -50,7 +50,7 @@ func correctionOf(old *media.Track, was, now *media.Plan) (_ media.Track, isFoun
 		after, _ := textOf(&track, now)
 		sameName := after.sidecar != "" && after.sidecar == before.sidecar
 		sameFile := sameName || after.location == before.location
-		if sameFile && after.part == before.part {
+		if sameFile && after.part == before.part && track.Language == old.Language {
 			return track, true
 		}
 	}
